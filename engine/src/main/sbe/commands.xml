@@ -14,6 +14,11 @@
       <type name="varData" primitiveType="uint8" length="0"/>
     </composite>
     <type name="flag" primitiveType="uint8" description="0 or 1"/>
+    <composite name="RequestOptions" description="Ends a post, amend or order. It is no argument of the request">
+      <type name="senderTag" primitiveType="int32" description="For the request's first event, or 0. Needs rules version 6"/>
+      <type name="expiryTimestamp" primitiveType="int64" description="If not 0, a later first copy is rejected. Needs rules version 6"/>
+      <type name="rejectionReason" primitiveType="uint8" description="If not 0, the protocol's Reason with which a first copy is rejected"/>
+    </composite>
     <enum name="PolicyKind" encodingType="uint8">
       <validValue name="STATIC" description="Equal shares that never move">0</validValue>
       <validValue name="NAIVE" description="Equal shares, and one request per short order">1</validValue>
@@ -45,6 +50,7 @@
     <field name="minQuantity" id="7" type="int64"/>
     <field name="suspendAfterSilenceMillis" id="8" type="int32"/>
     <field name="replacedRequestId" id="9" type="int64" sinceVersion="5" description="If positive, the posting that this one replaces"/>
+    <field name="options" id="20" type="RequestOptions" sinceVersion="6"/>
   </sbe:message>
 
   <!-- Changes the price or the lifetime total of a posting; 0 keeps a value. -->
@@ -55,6 +61,7 @@
     <field name="targetRequestId" id="4" type="int64"/>
     <field name="price" id="5" type="int64"/>
     <field name="quantity" id="6" type="int64"/>
+    <field name="options" id="20" type="RequestOptions" sinceVersion="6"/>
   </sbe:message>
 
   <!-- A trader's limit order. -->
@@ -70,6 +77,7 @@
     <field name="quotaWaitMillis" id="9" type="int32"/>
     <field name="priceProtectionBps" id="10" type="int32" sinceVersion="4"/>
     <field name="replacedTimestamp" id="11" type="int64" sinceVersion="5" description="If positive, when the order that this one replaces was accepted"/>
+    <field name="options" id="20" type="RequestOptions" sinceVersion="6"/>
   </sbe:message>
 
   <!-- Cancels a posting or an order of any site. -->

@@ -45,7 +45,6 @@
     <field name="instrumentId" id="6" type="int32" sinceVersion="2"/>
     <field name="repeatOnly" id="7" type="flag" sinceVersion="2"
            description="1 if it breaks a current rule. Unless it repeats a request, it is refused with the reason NONE"/>
-    <field name="hasNewId" id="20" type="flag" sinceVersion="3" description="1 if the client announced its id as new, and no earlier copy can have run"/>
     <data name="command" id="5" type="Bytes"/>
   </sbe:message>
 
@@ -118,11 +117,6 @@
   <sbe:message name="CommandDuplicate" id="14">
     <field name="commandNumber" id="1" type="int64"/>
     <field name="firstPosition" id="2" type="int64"/>
-  </sbe:message>
-
-  <!-- Precedes the first event, or the CommandDuplicate, of a command with hasNewId. -->
-  <sbe:message name="CommandStarted" id="19" sinceVersion="3">
-    <field name="commandNumber" id="1" type="int64"/>
   </sbe:message>
 
   <!-- FeedBatch item: the cancel is committed, and gets its event once the shard may stamp. -->

@@ -4,6 +4,7 @@
   many bytes, which hold one message. Both sides put many frames in one write. docs/protocol.md describes the flows.
 
   Compatible changes append fields or add messages and raise the schema version. A receiver skips unknown messages.
+  Schema version 4 used the template ids 44 and 45.
 -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.mulberry.protocol" id="1" version="5"
                    byteOrder="littleEndian"
@@ -46,6 +47,7 @@
       <validValue name="NOT_CHECKED" description="RequestIdQuery tells whether the shard has logged the id">0</validValue>
       <validValue name="NONE" description="The id exceeds all ids of the account in the shard's events">1</validValue>
       <validValue name="UNKNOWN" description="The gateway lacks the shard's recent events, and a query would wait too">2</validValue>
+      <validValue name="INVALID" description="The arguments are invalid under any rules, so no copy can have run">3</validValue>
     </enum>
     <enum name="AccountRole" encodingType="uint8">
       <validValue name="TRADER" description="Places orders">0</validValue>
@@ -150,7 +152,7 @@
     <field name="siteCount" id="5" type="uint8"/>
     <field name="shardCount" id="6" type="uint8"/>
     <field name="requestIdSlot" id="8" type="uint8" sinceVersion="4"
-           description="A residue modulo 64 for ids from the clock, which the account's other recent logons did not get"/>
+           description="A residue modulo 64 for ids from the clock, which the account's other recent logons did not get. 255 for a Logon of schema version 4"/>
     <field name="referenceTimestamp" id="9" type="optionalTimestamp" sinceVersion="5" description="The node's reference time"/>
     <data name="otherSites" id="7" type="varText" sinceVersion="3"
           description="Where else a cancel can go: host:port of some nodes, with commas between nodes and a semicolon between sites"/>
@@ -247,9 +249,11 @@
     <field name="replacedRequestId" id="20" type="int64" sinceVersion="4"
            description="A posting that was just cancelled, and whose time priority this one keeps if it has the same open terms; else 0 or omitted"/>
     <field name="senderTag" id="21" type="senderTag" sinceVersion="5"
-           description="Not 0 only if the sender generated requestId and is the first to send it"/>
+           description="Not 0 only if the sender generated requestId, and is the first to send it"/>
     <field name="expiryTimestamp" id="22" type="optionalTimestamp" sinceVersion="5"
            description="The reference time after which the request is rejected, unless a copy has run"/>
+    <field name="resend" id="23" type="BooleanType" sinceVersion="5"
+           description="An earlier copy may exist. If the request breaks an operator's rule, its rejection is logged, and so is final"/>
   </sbe:message>
 
   <!-- Dealer: changes the price or the lifetime total quantity of a posting. -->
@@ -261,9 +265,11 @@
     <field name="price" id="5" type="price" description="0 keeps the price"/>
     <field name="quantity" id="6" type="int64" description="Includes fills; 0 keeps the quantity"/>
     <field name="senderTag" id="21" type="senderTag" sinceVersion="5"
-           description="Not 0 only if the sender generated requestId and is the first to send it"/>
+           description="Not 0 only if the sender generated requestId, and is the first to send it"/>
     <field name="expiryTimestamp" id="22" type="optionalTimestamp" sinceVersion="5"
            description="The reference time after which the request is rejected, unless a copy has run"/>
+    <field name="resend" id="23" type="BooleanType" sinceVersion="5"
+           description="An earlier copy may exist. If the request breaks an operator's rule, its rejection is logged, and so is final"/>
   </sbe:message>
 
   <!-- Trader: a limit order against postings. -->
@@ -282,22 +288,11 @@
     <field name="replacedTimestamp" id="20" type="timestamp" sinceVersion="4"
            description="That of the first report of a cancelled order that this one replaces; else 0 or omitted"/>
     <field name="senderTag" id="21" type="senderTag" sinceVersion="5"
-           description="Not 0 only if the sender generated requestId and is the first to send it"/>
+           description="Not 0 only if the sender generated requestId, and is the first to send it"/>
     <field name="expiryTimestamp" id="22" type="optionalTimestamp" sinceVersion="5"
            description="The reference time after which the request is rejected, unless a copy has run"/>
-  </sbe:message>
-
-  <!--
-    Client: precedes the first copy of a Post, Amend or Order whose id it has generated. If another connection has announced
-    and used that id too, the request is refused with REQUEST_ID_REUSED.
-  -->
-  <sbe:message name="NewRequestId" id="44" sinceVersion="4">
-    <field name="requestId" id="1" type="int64"/>
-  </sbe:message>
-
-  <!-- Gateway: precedes the reports of a request that NewRequestId announced. Earlier reports with that id answer another request. -->
-  <sbe:message name="RequestStarted" id="45" sinceVersion="4">
-    <field name="requestId" id="1" type="int64"/>
+    <field name="resend" id="23" type="BooleanType" sinceVersion="5"
+           description="An earlier copy may exist. If the request breaks an operator's rule, its rejection is logged, and so is final"/>
   </sbe:message>
 
   <!-- Dealer or trader: cancels a posting or an order at any site. It never waits for cursor. -->
@@ -374,7 +369,7 @@
   <sbe:message name="RequestRejected" id="22">
     <field name="requestId" id="1" type="int64"/>
     <field name="reason" id="2" type="Reason"/>
-    <field name="earlierCopy" id="4" type="EarlierCopy" sinceVersion="4" description="Checked only for OVERLOADED and RATE_LIMIT"/>
+    <field name="earlierCopy" id="4" type="EarlierCopy" sinceVersion="4" description="Checked only for OVERLOADED, RATE_LIMIT and invalid arguments"/>
     <data name="detail" id="3" type="varText"/>
   </sbe:message>
 

@@ -61,8 +61,8 @@ final class GuardedListener implements SessionListener {
     }
 
     @Override
-    public void onMassCancelAccepted(Request request) {
-        runCallback("onMassCancelAccepted", () -> delegate.onMassCancelAccepted(request));
+    public void onMassCancelAccepted(Request request, boolean repeated) {
+        runCallback("onMassCancelAccepted", () -> delegate.onMassCancelAccepted(request, repeated));
     }
 
     @Override

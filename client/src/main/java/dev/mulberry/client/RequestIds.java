@@ -2,6 +2,7 @@ package dev.mulberry.client;
 
 import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.session.PostingSites;
+import dev.mulberry.client.session.ReferenceClock;
 import dev.mulberry.client.session.UnsentIds;
 import dev.mulberry.protocol.Protocol;
 import java.security.SecureRandom;
@@ -16,7 +17,8 @@ import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /**
- * Generates the request ids of one account in this process, from the wall clock in microseconds. Thread-safe.
+ * Generates the request ids of one account in this process, from the wall clock in microseconds. A clock that is over
+ * 500 ms from the venue's reference time is corrected. Thread-safe.
  *
  * <p>Other processes of the account read the same clock. Each therefore uses the ids of one <em>slot</em>, which is a residue modulo
  * {@link #SLOT_COUNT}. It starts with the slot of its first logon, and moves to a free one when a report shows an id in its slot
@@ -55,9 +57,10 @@ final class RequestIds {
     private final UnsentIds unsentIds = new UnsentIds();
     private final PostingSites postingSites = new PostingSites();
     private final Sequence sequence;
-    private final LongSupplier microsClock;
+    private final LongSupplier wallMicrosClock;
     private final RandomGenerator random;
     private final long[] highestForeignIdsBySlot = new long[SLOT_COUNT];
+    private volatile ReferenceClock referenceClock = new ReferenceClock();
     private long highestFollowedId;
     private int slot;
 
@@ -68,14 +71,14 @@ final class RequestIds {
     private long highestEvictedId;
 
     /** No lower id is from a running clock. It spares the reports of an application's own counter the lock and the clock. */
-    private final long minClockId;
+    private volatile long minClockId;
 
-    RequestIds(Sequence sequence, LongSupplier microsClock, RandomGenerator random, int firstSlot) {
+    RequestIds(Sequence sequence, LongSupplier wallMicrosClock, RandomGenerator random, int firstSlot) {
         this.sequence = sequence;
-        this.microsClock = microsClock;
+        this.wallMicrosClock = wallMicrosClock;
         this.random = random;
         slot = firstSlot < SLOT_COUNT ? firstSlot : random.nextInt(SLOT_COUNT);
-        minClockId = microsClock.getAsLong() - SLOT_TIMEOUT_MICROS;
+        minClockId = readClockMicros() - SLOT_TIMEOUT_MICROS;
     }
 
     static RequestIds getForAccount(LogonDetails logon) {
@@ -83,9 +86,18 @@ final class RequestIds {
                 logon.accountId(),
                 unused -> new RequestIds(
                         PROCESS_SEQUENCE,
-                        RequestIds::readClockMicros,
+                        RequestIds::readWallMicros,
                         new SplittableRandom(new SecureRandom().nextLong()),
                         logon.requestIdSlot()));
+    }
+
+    /** Corrects the wall clock by {@code newClock}. The estimate of a closed session is no longer kept current. */
+    RequestIds followClock(ReferenceClock newClock) {
+        if (!newClock.equals(referenceClock)) {
+            referenceClock = newClock;
+            minClockId = Math.min(minClockId, readClockMicros() - SLOT_TIMEOUT_MICROS);
+        }
+        return this;
     }
 
     PostingSites getPostingSites() {
@@ -99,13 +111,13 @@ final class RequestIds {
     /** Returns an id that is at least as high as all generated so far, and below all later ones. */
     long getBoundaryId() {
         synchronized (sequence) {
-            sequence.lastId = Math.max(sequence.lastId, microsClock.getAsLong());
+            sequence.lastId = Math.max(sequence.lastId, readClockMicros());
             return sequence.lastId;
         }
     }
 
     synchronized long generateId() {
-        long nowMicros = microsClock.getAsLong();
+        long nowMicros = readClockMicros();
         long requestId = advanceSequence(nowMicros);
         if (recentIdCount == recentIds.length) {
             evictIdsBelow(nowMicros - RETENTION_MICROS);
@@ -141,7 +153,7 @@ final class RequestIds {
         if (requestId <= highestEvictedId || Arrays.binarySearch(recentIds, 0, recentIdCount, requestId) >= 0) {
             return;
         }
-        long leadMicros = requestId - microsClock.getAsLong();
+        long leadMicros = requestId - readClockMicros();
         if (leadMicros < MAX_LEAD_MICROS) {
             highestFollowedId = Math.max(highestFollowedId, requestId);
         }
@@ -177,7 +189,11 @@ final class RequestIds {
         return (int) (requestId % SLOT_COUNT);
     }
 
-    private static long readClockMicros() {
+    private long readClockMicros() {
+        return referenceClock.correctWallMicros(wallMicrosClock.getAsLong(), System.nanoTime());
+    }
+
+    private static long readWallMicros() {
         return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     }
 }

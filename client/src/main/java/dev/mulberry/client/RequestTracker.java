@@ -130,12 +130,12 @@ final class RequestTracker implements SessionListener {
     }
 
     @Override
-    public void onMassCancelAccepted(Request request) {
+    public void onMassCancelAccepted(Request request, boolean repeated) {
         RequestHandle handle = removeHandle(request);
         if (handle != null) {
-            handle.completeOutcome(ReportType.CANCEL_PENDING, Reason.NONE, "");
+            handle.completeOutcome(ReportType.CANCEL_PENDING, Reason.NONE, repeated ? Outcome.REPEATED_DETAIL : "");
         }
-        delegate.onMassCancelAccepted(request);
+        delegate.onMassCancelAccepted(request, repeated);
     }
 
     @Override

@@ -75,13 +75,14 @@ public final class Session implements AutoCloseable {
     }
 
     /**
-     * Returns an id above all earlier ones of this process. It follows the wall clock in microseconds, so ids also rise across restarts.
+     * Returns an id above all earlier ones of this process. It is the time in microseconds, so ids also rise across
+     * restarts. If the wall clock is over 500 ms from the venue's reference time, it follows the latter.
      * It is also above the ids in this session's reports from other processes of the account, if their clocks lead by under 5 s.
      * Processes of one account avoid each other's ids. If two still generate the same one, the later request gets {@code REQUEST_ID_REUSED}.
      * An application with its own rising sequence can use that instead, but must not mix the two on one account.
      */
     public long nextRequestId() {
-        return tracker.getRequestIds().generateId();
+        return getRequestIds().generateId();
     }
 
     /** Sends {@code request} and returns futures for its answers, which the listener receives as well. */
@@ -95,21 +96,39 @@ public final class Session implements AutoCloseable {
         return handle;
     }
 
+    /**
+     * Like {@link #submit}, for a request that any process may have sent before. The earlier copy can still be in
+     * transit, so a refusal that is not logged, such as {@code OVERLOADED}, ends it as {@code OUTCOME_UNKNOWN}.
+     */
+    public RequestHandle resend(Request request) {
+        RequestHandle handle = new RequestHandle(request);
+        driver.enqueueTask(() -> {
+            if (tracker.trackRequest(handle)) {
+                driver.getCore().resendRequest(request);
+            }
+        });
+        return handle;
+    }
+
     /** Sends {@code request} without futures, for high rates. Only the listener receives its answers. */
     public void send(Request request) {
         driver.enqueueRequest(request);
     }
 
-    /** Like {@link #send(Request)}, for a request that has already waited elsewhere: {@code age} counts towards its request timeout. */
+    /**
+     * Like {@link #send(Request)}, for a request that has already waited elsewhere: {@code age} counts towards its
+     * request timeout. The venue rejects a posting, amend or order that it gets later with {@code REQUEST_EXPIRED}.
+     */
     public void sendWithAge(Request request, Duration age) {
-        long ageNanos = toAgeNanos(age);
+        long ageNanos = Math.max(1, toAgeNanos(age));
         long enqueueNanos = System.nanoTime();
         driver.enqueueTask(() -> driver.getCore().sendRequest(request, ageNanos + (System.nanoTime() - enqueueNanos)));
     }
 
     /**
-     * Repeats a mass cancel that a site accepted from an earlier session {@code age} ago, in case that site was lost with it. It
-     * spares what the account has placed since, and the listener hears of no second acceptance.
+     * Repeats a mass cancel that a site accepted from an earlier session. It has an effect only at a site that lacks
+     * it, where it ends all that precedes it, so call it before placing anything. The listener hears of no second
+     * acceptance. {@code age} is ignored.
      */
     public void repeatMassCancel(MassCancel massCancel, Duration age) {
         long ageNanos = toAgeNanos(age);
@@ -317,7 +336,7 @@ public final class Session implements AutoCloseable {
 
     /** Tells the core which ids precede this session, and which are new. Call it before the application can generate one. */
     Session recordStartClockId() {
-        long boundaryId = tracker.getRequestIds().getBoundaryId();
+        long boundaryId = getRequestIds().getBoundaryId();
         driver.enqueueTask(() -> {
             SessionCore core = driver.getCore();
             core.setStartClockId(boundaryId);
@@ -326,6 +345,10 @@ public final class Session implements AutoCloseable {
             tracker.setForeignReportFilter(core::isAwaitingStart);
         });
         return this;
+    }
+
+    private RequestIds getRequestIds() {
+        return tracker.getRequestIds().followClock(driver.getCore().getReferenceClock());
     }
 
     private CompletableFuture<Instrument> fetchInstrument(String symbol, int instrumentId) {

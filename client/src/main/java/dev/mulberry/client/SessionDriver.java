@@ -7,6 +7,7 @@ import dev.mulberry.client.session.SessionCore;
 import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.client.session.SessionOptions;
 import java.net.InetSocketAddress;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ScheduledExecutorService;
@@ -17,6 +18,9 @@ import org.slf4j.LoggerFactory;
 /** Runs one {@link SessionCore} on its event loop. */
 final class SessionDriver {
     private static final Logger LOGGER = LoggerFactory.getLogger(SessionDriver.class);
+
+    /** Processes that start at the same time must not draw the same sender id. */
+    private static final SecureRandom SEED_SOURCE = new SecureRandom();
 
     private final SessionLoop loop;
     private final SessionCore core;
@@ -33,7 +37,7 @@ final class SessionDriver {
                 listener,
                 loop.getCodecs(),
                 System::nanoTime,
-                new SplittableRandom());
+                new SplittableRandom(SEED_SOURCE.nextLong()));
         this.prefetchedObjects = core.getPrefetchedObjects();
     }
 

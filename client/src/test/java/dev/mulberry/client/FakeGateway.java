@@ -5,11 +5,9 @@ import dev.mulberry.protocol.FrameReader;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.LogonAcceptedEncoder;
 import dev.mulberry.protocol.LogonDecoder;
-import dev.mulberry.protocol.NewRequestIdDecoder;
 import dev.mulberry.protocol.OrderDecoder;
 import dev.mulberry.protocol.RequestIdQueryDecoder;
 import dev.mulberry.protocol.RequestIdStatusEncoder;
-import dev.mulberry.protocol.RequestStartedEncoder;
 import dev.mulberry.protocol.StreamPositionsEncoder;
 import dev.mulberry.protocol.SubscribeReportsDecoder;
 import io.netty.pkitesting.X509Bundle;
@@ -27,8 +25,6 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** A loopback TLS server for one connection. It accepts any logon and passes each order to a script. */
 final class FakeGateway implements AutoCloseable {
-    volatile boolean startsRequests = true;
-
     private final ServerSocket serverSocket;
     private final BiConsumer<OrderDecoder, FrameWriter> orderScript;
     private final AtomicInteger logonCount = new AtomicInteger();
@@ -84,9 +80,6 @@ final class FakeGateway implements AutoCloseable {
             StreamPositionsEncoder positions = writer.beginFrame(new StreamPositionsEncoder());
             positions.cursorsCount(1).next().shard((short) 0).putCursor(0, 0, 0);
             writer.endFrame(positions);
-        } else if (frame.getTemplateId() == NewRequestIdDecoder.TEMPLATE_ID && startsRequests) {
-            long requestId = frame.decode(new NewRequestIdDecoder()).requestId();
-            writer.endFrame(writer.beginFrame(new RequestStartedEncoder()).requestId(requestId));
         } else if (frame.getTemplateId() == RequestIdQueryDecoder.TEMPLATE_ID) {
             long queryId = frame.decode(new RequestIdQueryDecoder()).queryId();
             writer.endFrame(writer.beginFrame(new RequestIdStatusEncoder()).queryId(queryId));

@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mulberry.client.model.Cancel;
+import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Outcome;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.client.session.MovePolicy;
 import dev.mulberry.client.session.SessionListener;
+import dev.mulberry.protocol.BooleanType;
 import dev.mulberry.protocol.ConfirmationEncoder;
 import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.MassCancelAcceptedEncoder;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.RequestRejectedEncoder;
@@ -62,12 +65,13 @@ class RequestHandleTest extends ClientFixture {
                         order.requestId(),
                         1,
                         ReportType.FILL,
-                        report ->
-                                report.filledQuantity(5).flags().terminal(true).duplicate(duplicate));
+                        report -> report.senderTag(~order.senderTag())
+                                .filledQuantity(5)
+                                .flags()
+                                .terminal(true)
+                                .duplicate(duplicate));
             }
-            writeRejection(writer, order.requestId(), Reason.REQUEST_ID_REUSED);
         });
-        gateway.startsRequests = false;
 
         assertThat(awaitOutcome(session.submit(Order.buy(session.nextRequestId(), BOND, 100, 5)))
                         .reason())
@@ -101,6 +105,29 @@ class RequestHandleTest extends ClientFixture {
         assertThatThrownBy(() -> awaitOutcome(resend)).hasMessageContaining("OUTCOME_UNKNOWN");
         assertThat(awaitOutcome(session.submit(Order.buy(newId, BOND, 100, 5))).reason())
                 .isEqualTo(Reason.RATE_LIMIT);
+    }
+
+    @Test
+    void aRefusalOfADeclaredResendIsUnknownAlthoughTheShardLacksItsId() throws Exception {
+        Session session = connect(
+                SessionListener.NONE, (order, writer) -> writeRejection(writer, order.requestId(), Reason.RATE_LIMIT));
+
+        assertThat(awaitOutcome(session.submit(ORDER)).reason()).isEqualTo(Reason.RATE_LIMIT);
+        assertThatThrownBy(() -> awaitOutcome(session.resend(ORDER))).hasMessageContaining("OUTCOME_UNKNOWN");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"TRUE,true", "FALSE,false"})
+    void theOutcomeOfAMassCancelTellsWhetherItWasARepeat(BooleanType repeated, boolean expected) throws Exception {
+        Session session = connect(
+                SessionListener.NONE,
+                (order, writer) -> writer.endFrame(writer.beginFrame(new MassCancelAcceptedEncoder())
+                        .requestId(9)
+                        .repeated(repeated)));
+        RequestHandle massCancel = session.submit(MassCancel.ofAllInstruments(9));
+        session.send(ORDER);
+
+        assertThat(awaitOutcome(massCancel).isRepeatedMassCancel()).isEqualTo(expected);
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.mulberry.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.model.LogonDetails;
+import dev.mulberry.client.session.ReferenceClock;
 import dev.mulberry.protocol.AccountRole;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -58,6 +59,21 @@ class RequestIdsTest {
             assertThat(requestId - nowMicros).isBetween(0L, 101_000L);
             assertThat((requestId - foreignId) % 64).isNotZero();
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-30000000,-500000", "30000000,500000", "400000,400000"})
+    void idsStayNearReferenceTimeWhateverTheWallClock(long wallErrorMicros, long expectedErrorMicros) {
+        ReferenceClock referenceClock = new ReferenceClock();
+        long startNanos = System.nanoTime();
+        referenceClock.recordSample(nowMicros * 1000, startNanos, startNanos);
+        RequestIds process = new RequestIds(
+                new RequestIds.Sequence(), () -> nowMicros + wallErrorMicros, random, /* firstSlot= */ 0);
+
+        long requestId = process.followClock(referenceClock).generateId();
+
+        long elapsedMicros = (System.nanoTime() - startNanos) / 1000;
+        assertThat(requestId - nowMicros - expectedErrorMicros).isBetween(0L, elapsedMicros + 65);
     }
 
     /** Generates about 4,000 ids per second, and reports each to every process 20 requests later. */

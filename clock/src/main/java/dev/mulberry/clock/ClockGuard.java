@@ -39,6 +39,15 @@ public final class ClockGuard {
         return current == null ? null : current.estimate;
     }
 
+    /** Returns reference time, or {@link HybridTimestamp#UNSTAMPED} unless it is known within {@link #MAX_OFFSET_NANOS}. */
+    public long readReferenceNanos() {
+        Reference current = reference;
+        long nowNanos = timeSource.getRawMonotonicNanos();
+        return current == null || current.estimate.getUncertaintyAt(nowNanos) > MAX_OFFSET_NANOS
+                ? HybridTimestamp.UNSTAMPED
+                : current.estimate.getTimeAt(nowNanos);
+    }
+
     /** Returns a wall reading that passed the clock check, or {@link HybridTimestamp#UNSTAMPED}. Call it per batch. */
     public long readCheckedWallNanos() {
         long wallNanos = tryReadWallNanos();

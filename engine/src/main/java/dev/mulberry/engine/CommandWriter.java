@@ -25,9 +25,11 @@ import dev.mulberry.engine.command.PolicyCommandEncoder;
 import dev.mulberry.engine.command.PolicyKind;
 import dev.mulberry.engine.command.PostCommandEncoder;
 import dev.mulberry.engine.command.ProxyJoinVoteCommandEncoder;
+import dev.mulberry.engine.command.RequestOptionsEncoder;
 import dev.mulberry.engine.command.RetireSiteCommandEncoder;
 import dev.mulberry.engine.command.SiteContactCommandEncoder;
 import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
 import org.agrona.DirectBuffer;
@@ -47,6 +49,7 @@ public final class CommandWriter {
     private final PostCommandEncoder postEncoder = new PostCommandEncoder();
     private final AmendCommandEncoder amendEncoder = new AmendCommandEncoder();
     private final OrderCommandEncoder orderEncoder = new OrderCommandEncoder();
+    private final RequestOptionsEncoder optionsEncoder = new RequestOptionsEncoder();
     private final CancelCommandEncoder cancelEncoder = new CancelCommandEncoder();
     private final MassCancelCommandEncoder massCancelEncoder = new MassCancelCommandEncoder();
     private final ImportCommandEncoder importEncoder = new ImportCommandEncoder();
@@ -74,7 +77,7 @@ public final class CommandWriter {
             long quantity,
             long minQuantity,
             int suspendAfterSilenceMillis) {
-        return postEncoder
+        return clearOptions(postEncoder
                 .wrapAndApplyHeader(buffer, 0, header)
                 .accountId(accountId)
                 .requestId(requestId)
@@ -85,7 +88,7 @@ public final class CommandWriter {
                 .minQuantity(minQuantity)
                 .suspendAfterSilenceMillis(suspendAfterSilenceMillis)
                 .replacedRequestId(0)
-                .limit();
+                .limit());
     }
 
     /** Makes the posting that was just written a replacement. */
@@ -95,7 +98,7 @@ public final class CommandWriter {
 
     public int writeAmend(
             int accountId, long requestId, int instrumentId, long targetRequestId, long price, long quantity) {
-        return amendEncoder
+        return clearOptions(amendEncoder
                 .wrapAndApplyHeader(buffer, 0, header)
                 .accountId(accountId)
                 .requestId(requestId)
@@ -103,7 +106,7 @@ public final class CommandWriter {
                 .targetRequestId(targetRequestId)
                 .price(price)
                 .quantity(quantity)
-                .limit();
+                .limit());
     }
 
     /** Writes an order with the default price protection. */
@@ -141,7 +144,7 @@ public final class CommandWriter {
             long minQuantity,
             int quotaWaitMillis,
             int priceProtectionBps) {
-        return orderEncoder
+        return clearOptions(orderEncoder
                 .wrapAndApplyHeader(buffer, 0, header)
                 .accountId(accountId)
                 .requestId(requestId)
@@ -154,12 +157,22 @@ public final class CommandWriter {
                 .quotaWaitMillis(quotaWaitMillis)
                 .priceProtectionBps(priceProtectionBps)
                 .replacedTimestamp(0)
-                .limit();
+                .limit());
     }
 
     /** Makes the order that was just written a replacement. */
     public void setReplacedTimestamp(long replacedTimestamp) {
         orderEncoder.replacedTimestamp(replacedTimestamp);
+    }
+
+    /** Sets the tag and the expiry time of the post, amend or order that was just written. Each may be 0. */
+    public void setSenderFields(int senderTag, long expiryTimestamp) {
+        optionsEncoder.senderTag(senderTag).expiryTimestamp(expiryTimestamp);
+    }
+
+    /** Has the post, amend or order that was just written rejected with {@code reason}, unless it is a duplicate. */
+    public void setRejectionReason(Reason reason) {
+        optionsEncoder.rejectionReason(reason.value());
     }
 
     public int writeCancel(int accountId, long requestId, int instrumentId, long targetRequestId) {
@@ -396,6 +409,16 @@ public final class CommandWriter {
                 .wrapAndApplyHeader(buffer, 0, header)
                 .index(index)
                 .limit();
+    }
+
+    /** Clears the options that end a command of {@code length} bytes, and returns that length. */
+    private int clearOptions(int length) {
+        optionsEncoder
+                .wrap(buffer, length - RequestOptionsEncoder.ENCODED_LENGTH)
+                .senderTag(Protocol.NO_SENDER_TAG)
+                .expiryTimestamp(Protocol.NO_TIMESTAMP)
+                .rejectionReason(Reason.NONE.value());
+        return length;
     }
 
     static short encodeFlag(boolean value) {

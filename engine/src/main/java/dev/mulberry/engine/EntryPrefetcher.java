@@ -127,7 +127,8 @@ final class EntryPrefetcher {
         if (templateId == OrderCommandDecoder.TEMPLATE_ID
                 && bodyLength >= OrderCommandDecoder.priceProtectionBpsEncodingOffset()) {
             scanOrder(entry, body);
-        } else if (templateId == AmendCommandDecoder.TEMPLATE_ID && bodyLength >= AmendCommandDecoder.BLOCK_LENGTH) {
+        } else if (templateId == AmendCommandDecoder.TEMPLATE_ID
+                && bodyLength >= AmendCommandDecoder.optionsEncodingOffset()) {
             scanAmend(entry, body);
         } else if (templateId == PostCommandDecoder.TEMPLATE_ID
                 && bodyLength >= PostCommandDecoder.replacedRequestIdEncodingOffset()) {

@@ -250,7 +250,7 @@ final class EntryProcessor {
         switch (templateId) {
             case OrderCommandDecoder.TEMPLATE_ID ->
                 intake.applyOrder(entry, bodyOffset, length - HEADER_BYTES, header.version());
-            case AmendCommandDecoder.TEMPLATE_ID -> intake.applyAmend(entry, bodyOffset);
+            case AmendCommandDecoder.TEMPLATE_ID -> intake.applyAmend(entry, bodyOffset, length - HEADER_BYTES);
             case PostCommandDecoder.TEMPLATE_ID -> intake.applyPost(entry, bodyOffset, length - HEADER_BYTES);
             case CancelCommandDecoder.TEMPLATE_ID -> intake.applyCancel(entry, bodyOffset);
             case MassCancelCommandDecoder.TEMPLATE_ID ->
@@ -305,7 +305,7 @@ final class EntryProcessor {
     private int getBlockLength(int templateId) {
         return switch (templateId) {
             case PostCommandDecoder.TEMPLATE_ID -> PostCommandDecoder.replacedRequestIdEncodingOffset();
-            case AmendCommandDecoder.TEMPLATE_ID -> AmendCommandDecoder.BLOCK_LENGTH;
+            case AmendCommandDecoder.TEMPLATE_ID -> AmendCommandDecoder.optionsEncodingOffset();
             case OrderCommandDecoder.TEMPLATE_ID ->
                 header.version() < OrderCommandDecoder.priceProtectionBpsSinceVersion()
                         ? OrderCommandDecoder.priceProtectionBpsEncodingOffset()

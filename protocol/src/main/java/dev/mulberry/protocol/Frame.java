@@ -75,9 +75,7 @@ public final class Frame {
                         ? RequestStatusQueryDecoder.minTimestampEncodingOffset()
                         : decoder.sbeBlockLength();
             case HeartbeatDecoder.TEMPLATE_ID -> HeartbeatDecoder.referenceTimestampEncodingOffset();
-            case LogonAcceptedDecoder.TEMPLATE_ID -> LogonAcceptedDecoder.requestIdSlotEncodingOffset();
-            case RequestStatusDecoder.TEMPLATE_ID -> RequestStatusDecoder.archivedThroughTimestampEncodingOffset();
-            case RequestRejectedDecoder.TEMPLATE_ID -> RequestRejectedDecoder.earlierCopyEncodingOffset();
+            case LogonAcceptedDecoder.TEMPLATE_ID -> LogonAcceptedDecoder.referenceTimestampEncodingOffset();
             case ExecutionReportDecoder.TEMPLATE_ID -> ExecutionReportDecoder.senderTagEncodingOffset();
             case MassCancelAcceptedDecoder.TEMPLATE_ID -> MassCancelAcceptedDecoder.repeatedEncodingOffset();
             default -> decoder.sbeBlockLength();

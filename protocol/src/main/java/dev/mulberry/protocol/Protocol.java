@@ -33,6 +33,15 @@ public final class Protocol {
     /** The {@code filledQuantity} or {@code remainingQuantity} of a report whose event does not carry it. */
     public static final long UNKNOWN_QUANTITY = -1;
 
+    /** The {@code senderId} of a mass cancel that supersedes no other. */
+    public static final long NO_SENDER_ID = 0;
+
+    /** The {@code senderTag} of a request whose id may have been sent before, and of each report but the first. */
+    public static final int NO_SENDER_TAG = 0;
+
+    /** The value of an {@code expiryTimestamp} or a {@code referenceTimestamp} that is absent. */
+    public static final long NO_TIMESTAMP = 0;
+
     public static final int DEFAULT_QUOTA_WAIT_MILLIS = 250;
 
     /** How many basis points worse than a price within reach an order fills, unless it sets its own bound. */

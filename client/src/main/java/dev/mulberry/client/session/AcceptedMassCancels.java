@@ -2,65 +2,52 @@ package dev.mulberry.client.session;
 
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.protocol.Instrument;
-import dev.mulberry.protocol.RequestIdOrder;
+import dev.mulberry.protocol.Protocol;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
-/** The latest accepted mass cancel of each scope. A mass cancel has no final report, but the next one of its scope supersedes it. */
+/**
+ * The accepted mass cancels that a session repeats on each new connection. A mass cancel has no final report, so it is
+ * kept until a later one with the session's sender id supersedes it.
+ */
 final class AcceptedMassCancels {
-    /** Over a millisecond, so that a clock that runs 0.1% fast overstates no age. */
-    private static final long NANOS_PER_AGE_MILLI = 1_001_000;
+    /** A shard distinguishes no more than this many mass cancels of one scope. */
+    private static final int MAX_COUNT_PER_SCOPE = 8;
 
-    private record Acceptance(MassCancel massCancel, long timeNanos, long initialAgeMillis) {}
-
-    private final Map<Optional<Instrument>, Acceptance> acceptancesByScope = new LinkedHashMap<>();
-    private final LongSupplier nanoClock;
-
-    AcceptedMassCancels(LongSupplier nanoClock) {
-        this.nanoClock = nanoClock;
+    record Acceptance(MassCancel massCancel, long senderId) {
+        boolean supersedes(Acceptance other) {
+            return senderId != Protocol.NO_SENDER_ID
+                    && senderId == other.senderId
+                    && massCancel.requestId() > other.massCancel.requestId();
+        }
     }
 
-    void addMassCancel(MassCancel massCancel, long ageNanos) {
-        acceptancesByScope.merge(
-                Optional.ofNullable(massCancel.instrument()),
-                new Acceptance(massCancel, nanoClock.getAsLong(), TimeUnit.NANOSECONDS.toMillis(ageNanos)),
-                (known, accepted) -> massCancel.equals(known.massCancel)
-                                || RequestIdOrder.isEarlier(massCancel.requestId(), known.massCancel.requestId())
-                        ? known
-                        : accepted);
+    private final Map<Optional<Instrument>, List<Acceptance>> acceptancesByScope = new LinkedHashMap<>();
+
+    void addMassCancel(MassCancel massCancel, long senderId) {
+        Acceptance added = new Acceptance(massCancel, senderId);
+        List<Acceptance> acceptances = acceptancesByScope.computeIfAbsent(
+                Optional.ofNullable(massCancel.instrument()), unused -> new ArrayList<>());
+        if (acceptances.stream().anyMatch(known -> known.massCancel.equals(massCancel) || known.supersedes(added))) {
+            return;
+        }
+        acceptances.removeIf(added::supersedes);
+        acceptances.add(added);
+        if (acceptances.size() > MAX_COUNT_PER_SCOPE) {
+            acceptances.remove(0);
+        }
     }
 
-    boolean isLatest(MassCancel massCancel) {
-        return findAcceptance(massCancel).isPresent();
+    Optional<Acceptance> findAcceptance(MassCancel massCancel) {
+        return acceptancesByScope.getOrDefault(Optional.ofNullable(massCancel.instrument()), List.of()).stream()
+                .filter(acceptance -> acceptance.massCancel.equals(massCancel))
+                .findFirst();
     }
 
-    /** Returns the time since {@code massCancel} was first accepted, or 0 if that is unknown. */
-    long getAgeMillis(MassCancel massCancel) {
-        return findAcceptance(massCancel)
-                .map(acceptance -> acceptance.initialAgeMillis + getMillisSince(acceptance.timeNanos))
-                .orElse(0L);
-    }
-
-    /** Returns the source of the age of a mass cancel that was accepted {@code ageNanos} ago. */
-    LongSupplier createAgeSource(long ageNanos) {
-        long acceptanceNanos = nanoClock.getAsLong();
-        return () -> TimeUnit.NANOSECONDS.toMillis(ageNanos) + getMillisSince(acceptanceNanos);
-    }
-
-    void forEach(Consumer<MassCancel> action) {
-        acceptancesByScope.values().forEach(acceptance -> action.accept(acceptance.massCancel));
-    }
-
-    private long getMillisSince(long timeNanos) {
-        return (nanoClock.getAsLong() - timeNanos) / NANOS_PER_AGE_MILLI;
-    }
-
-    private Optional<Acceptance> findAcceptance(MassCancel massCancel) {
-        return Optional.ofNullable(acceptancesByScope.get(Optional.ofNullable(massCancel.instrument())))
-                .filter(acceptance -> acceptance.massCancel.equals(massCancel));
+    List<Acceptance> listAcceptances() {
+        return acceptancesByScope.values().stream().flatMap(List::stream).toList();
     }
 }

@@ -83,7 +83,7 @@ final class CancelRelay {
 
     private void addOverdueCancel(Request cancel) {
         if (cancel instanceof MassCancel) {
-            // It supersedes the earlier ones of its scope, which a site might no longer recognize as repeats.
+            // It ends all that the earlier ones of its scope would.
             overdueCancelsById
                     .values()
                     .removeIf(earlier ->
@@ -117,15 +117,12 @@ final class CancelRelay {
         return Math.min(siteDeadlineNanos, session.poll());
     }
 
-    /** The first site can import a relayed mass cancel before it runs the session's earlier requests, so those are named too. */
     private void sendCancels(SessionCore openSession) {
         unsentCancels.removeIf(cancel -> !overdueCancelsById.containsKey(cancel.requestId()));
-        if (unsentCancels.stream().anyMatch(MassCancel.class::isInstance)) {
-            openSession.getRequests().addRemoteRequests(requests);
+        if (!unsentCancels.isEmpty()) {
+            openSession.relayCancels(requests, unsentCancels);
+            unsentCancels.clear();
         }
-        unsentCancels.forEach(requests::onCancelCopied);
-        unsentCancels.forEach(openSession::sendRequest);
-        unsentCancels.clear();
     }
 
     private void closeSession() {

@@ -45,6 +45,9 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
     private static final long NOT_WAITING = Long.MIN_VALUE;
     private static final int SILENT_INTERVALS_UNTIL_FAILURE = 2;
 
+    /** An older node cannot tell whether a refused request has run before. */
+    private static final int MIN_NODE_SCHEMA_VERSION = 4;
+
     /** Long enough for a session to read the reports that may be queued ahead of an answer. */
     private static final long ANSWER_OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
@@ -53,9 +56,13 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
     /** The leaders start a cancel-on-disconnect timer when a node has been silent for 2 s, so the session must notice first. */
     private static final long MAX_IDLE_WITH_DISCONNECT_TIMER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** A busy link needs no heartbeat to stay alive, but its echoes keep the reference clock from drifting. */
+    private static final long MAX_CLOCK_SAMPLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+
     private final int nodeIndex;
     private final SessionOptions options;
     private final LongSupplier nanoClock;
+    private final ReferenceClock referenceClock;
     private final Owner owner;
     private final long heartbeatIntervalNanos;
     private final long activeIdleNanos;
@@ -70,7 +77,10 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
     private boolean nodeReady;
     private boolean heartbeatOutstanding;
     private long logonNanos;
+
+    /** When the last heartbeat, or else the logon, was sent. */
     private long heartbeatSentNanos;
+
     private long lastSentNanos;
     private long lastReceivedNanos;
     private long receivedBytes;
@@ -83,12 +93,14 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
             SessionOptions options,
             SessionCodecs codecs,
             LongSupplier nanoClock,
+            ReferenceClock referenceClock,
             Owner owner) {
         this.nodeIndex = nodeIndex;
         this.options = options;
         this.reader = new FrameReader(codecs.frame);
         this.writers = codecs.writers;
         this.nanoClock = nanoClock;
+        this.referenceClock = referenceClock;
         this.owner = owner;
         this.heartbeatIntervalNanos = options.getHeartbeatInterval().toNanos();
         this.activeIdleNanos = options.getCancelOnDisconnect().isZero()
@@ -193,7 +205,8 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
                     Reason.HEARTBEAT_TIMEOUT, "no answer for " + TimeUnit.NANOSECONDS.toMillis(failureNanos) + " ms"));
             return nowNanos;
         }
-        if (nowNanos - lastSentNanos >= idleNanos && getWriter().getLength() == 0) {
+        if ((nowNanos - lastSentNanos >= idleNanos && getWriter().getLength() == 0)
+                || (lastSentNanos - heartbeatSentNanos >= MAX_CLOCK_SAMPLE_INTERVAL_NANOS)) {
             sendHeartbeat(nowNanos);
         }
         flushFrames(nowNanos);
@@ -227,7 +240,8 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
                 .heartbeatIntervalMillis((int) options.getHeartbeatInterval().toMillis())
                 .account(options.getAccount())
                 .secret(options.getSecret()));
-        flushFrames(nanoClock.getAsLong());
+        heartbeatSentNanos = nanoClock.getAsLong();
+        flushFrames(heartbeatSentNanos);
     }
 
     @Override
@@ -252,6 +266,11 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
         }
         switch (frame.getTemplateId()) {
             case LogonAcceptedDecoder.TEMPLATE_ID -> {
+                if (frame.getSchemaVersion() < MIN_NODE_SCHEMA_VERSION) {
+                    onClosed(new MulberryException(
+                            Reason.UNSUPPORTED_VERSION, "the node's release precedes 0.6.0; upgrade the sites first"));
+                    return;
+                }
                 LogonAcceptedDecoder accepted = frame.decode(new LogonAcceptedDecoder());
                 otherSites = SiteAddresses.parseSites(accepted.otherSites());
                 logon = new LogonDetails(
@@ -262,6 +281,7 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
                         accepted.shardCount(),
                         accepted.requestIdSlot());
                 logonNanos = lastReceivedNanos;
+                referenceClock.recordSample(accepted.referenceTimestamp(), heartbeatSentNanos, lastReceivedNanos);
                 clearAnswerDeadline();
                 endSilence();
                 owner.onLoggedOn(this, logon);
@@ -271,6 +291,8 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
                 onClosed(new MulberryException(logout.reason(), logout.detail()));
             }
             case HeartbeatDecoder.TEMPLATE_ID -> {
+                HeartbeatDecoder echo = frame.decode(new HeartbeatDecoder());
+                referenceClock.recordSample(echo.referenceTimestamp(), echo.sequence(), lastReceivedNanos);
                 clearAnswerDeadline();
                 endSilence();
                 owner.onFrame(this, frame);

@@ -1,16 +1,17 @@
 package dev.mulberry.client.session;
 
 import dev.mulberry.client.model.Request;
+import dev.mulberry.client.session.PendingRequest.IdSource;
 import dev.mulberry.protocol.EarlierCopy;
 import dev.mulberry.protocol.Reason;
+import org.jspecify.annotations.Nullable;
 
-/** Reports a request that ended without a report: as rejected if none of its copies can have run, and otherwise as unknown. */
+/** Reports a request that ended without a report: as rejected if no copy can have run, and otherwise as unknown. */
 final class RefusalReporter {
     private final ResendDetector resendDetector;
     private final RefusalVerifier verifier;
     private final UncertainRequests uncertainRequests;
     private final SessionListener listener;
-    private boolean canVerify;
 
     RefusalReporter(
             ResendDetector resendDetector,
@@ -23,29 +24,65 @@ final class RefusalReporter {
         this.listener = listener;
     }
 
-    /** @param nodeChecksRequestIds false for a node of an earlier release, which cannot be asked */
-    void onConnected(boolean nodeChecksRequestIds, long logonNanos) {
-        canVerify = nodeChecksRequestIds;
+    /**
+     * Returns whether the refusal depends only on the request, so that no earlier copy can have been accepted. A price
+     * or a quantity can also be invalid under a rule that an operator has set since.
+     */
+    static boolean appliesToEveryCopy(Reason reason, EarlierCopy earlierCopy) {
+        return earlierCopy == EarlierCopy.INVALID
+                || reason == Reason.MALFORMED_MESSAGE
+                || reason == Reason.INVALID_ARGUMENT;
+    }
+
+    void onConnected(long logonNanos) {
         resendDetector.onConnected(logonNanos);
         verifier.onConnected();
     }
 
-    /**
-     * @param hasNewId whether this process generated the id, and has sent no other copy that can run
-     * @param earlierCopy what the node knows of an earlier copy. Its {@code UNKNOWN} is final, because a query would deepen an overload
-     * @param mayBeResend the result of the {@link ResendDetector} at the submission. The answers of later requests can overtake a refusal
-     */
-    void rejectCopy(
-            Request request,
-            boolean hasNewId,
-            EarlierCopy earlierCopy,
-            boolean mayBeResend,
-            Reason reason,
-            String detail) {
-        if (hasNewId || isDefinite(reason)) {
+    void onDisconnected() {
+        verifier.onDisconnected();
+    }
+
+    /** Returns the request with {@code requestId} whose refusal is being verified. */
+    @Nullable
+    Request findRequest(long requestId) {
+        return verifier.findRequest(requestId);
+    }
+
+    /** Ends the verifications that have timed out, and returns the next deadline. */
+    long poll(long nowNanos) {
+        return verifier.poll(nowNanos);
+    }
+
+    /** Reports a request that the session itself refuses at {@code nowNanos}. */
+    void rejectUnsentRequest(Request request, boolean isResend, long nowNanos, Reason reason, String detail) {
+        IdSource idSource = resendDetector.classifyId(request.requestId(), isResend, nowNanos);
+        if (idSource == IdSource.GENERATED) {
             listener.onRejected(request, reason, detail);
-            return;
+        } else {
+            verifyRefusal(request, idSource, reason, EarlierCopy.NOT_CHECKED, detail);
         }
+    }
+
+    /** @param earlierCopy what the node that refused the last copy knows of earlier ones */
+    void reportEnd(PendingRequest pending, Reason reason, EarlierCopy earlierCopy, String detail) {
+        boolean isGenerated = pending.idSource == IdSource.GENERATED;
+        if (pending.mayHaveRun) {
+            reportUnknownOutcome(pending.request, reason, detail);
+        } else if ((isGenerated && reason != Reason.REQUEST_ID_REUSED && resendDetector.releaseId(pending.getId()))
+                || reason == Reason.REQUEST_ID_REUSED
+                || appliesToEveryCopy(reason, earlierCopy)) {
+            listener.onRejected(pending.request, reason, detail);
+        } else {
+            // Another session of this process has sent the generated id too.
+            verifyRefusal(
+                    pending.request, isGenerated ? IdSource.RESENT : pending.idSource, reason, earlierCopy, detail);
+        }
+    }
+
+    /** {@code EarlierCopy.UNKNOWN} is final, because a query would deepen an overload. */
+    private void verifyRefusal(
+            Request request, IdSource idSource, Reason reason, EarlierCopy earlierCopy, String detail) {
         RefusalVerifier.Callback callback = mayHaveRun -> {
             if (mayHaveRun) {
                 reportUnknownOutcome(request, reason, detail);
@@ -53,15 +90,15 @@ final class RefusalReporter {
                 listener.onRejected(request, reason, detail);
             }
         };
-        boolean isUnknown = mayBeResend || earlierCopy == EarlierCopy.UNKNOWN;
-        if (isUnknown || earlierCopy == EarlierCopy.NONE || !canVerify) {
+        boolean isUnknown = idSource == IdSource.RESENT || earlierCopy == EarlierCopy.UNKNOWN;
+        if (isUnknown || earlierCopy == EarlierCopy.NONE) {
             callback.onVerified(isUnknown);
         } else {
             verifier.verifyRefusal(request, reason, callback);
         }
     }
 
-    void reportUnknownOutcome(Request request, Reason reason, String detail) {
+    private void reportUnknownOutcome(Request request, Reason reason, String detail) {
         resendDetector.addId(request.requestId());
         uncertainRequests.addRefusedRequest(request);
         listener.onRejected(
@@ -70,18 +107,5 @@ final class RefusalReporter {
                 reason == Reason.OUTCOME_UNKNOWN
                         ? detail
                         : "the request may have been executed (" + reason + ": " + detail + ")");
-    }
-
-    /** Returns whether {@code reason} is reported as it is, even if the application has sent the id before. */
-    static boolean isDefinite(Reason reason) {
-        return reason == Reason.REQUEST_ID_REUSED || appliesToEveryCopy(reason);
-    }
-
-    /**
-     * Returns whether {@code reason} depends only on the request, so that no earlier copy can have been accepted. A price or a
-     * quantity can be invalid under a rule that an operator has set since.
-     */
-    static boolean appliesToEveryCopy(Reason reason) {
-        return reason == Reason.MALFORMED_MESSAGE || reason == Reason.INVALID_ARGUMENT;
     }
 }

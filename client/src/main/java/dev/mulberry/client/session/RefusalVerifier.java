@@ -179,7 +179,7 @@ final class RefusalVerifier {
         RequestIdQuery query = runningQuery;
         runningQuery = null;
         if (query != null) {
-            // It must not be sent again: a node of an earlier release would never answer it.
+            // It must not be sent again, because the next connection may reach another site.
             query.getResult().cancel(/* mayInterruptIfRunning= */ false);
         }
         refusals.forEach(refusal -> completeRefusal(refusal, /* mayHaveRun= */ true));

@@ -13,6 +13,7 @@ final class RepeatedAnswer {
     private long filledQuantity;
     private boolean hasWaitReport;
     private boolean resting;
+    private boolean ended;
 
     private long firstStreamedTimestamp = Long.MAX_VALUE;
     private long requiredFilledQuantity;
@@ -28,6 +29,7 @@ final class RepeatedAnswer {
     }
 
     void recordStreamedReport(ExecutionReportDecoder report) {
+        ended |= report.flags().terminal();
         if (!hasStreamedReport()) {
             firstStreamedTimestamp = report.timestamp();
             requiredFilledQuantity = isOrder ? getPreviousFilledQuantity(report) : 0;
@@ -61,6 +63,11 @@ final class RepeatedAnswer {
         return firstStreamedTimestamp != Long.MAX_VALUE;
     }
 
+    /** Returns whether the stream has delivered the final report. */
+    boolean hasEnded() {
+        return ended;
+    }
+
     boolean isResting() {
         return resting;
     }
@@ -71,7 +78,7 @@ final class RepeatedAnswer {
                 && !report.flags().terminal();
     }
 
-    private static long getPreviousFilledQuantity(ExecutionReportDecoder report) {
+    static long getPreviousFilledQuantity(ExecutionReportDecoder report) {
         return report.filledQuantity() - (report.reportType() == ReportType.FILL ? report.quantity() : 0);
     }
 }

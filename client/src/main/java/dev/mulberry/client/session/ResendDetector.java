@@ -1,5 +1,6 @@
 package dev.mulberry.client.session;
 
+import dev.mulberry.client.session.PendingRequest.IdSource;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -15,6 +16,7 @@ final class ResendDetector {
 
     private final long[] recentIds = new long[RECENT_ID_COUNT];
     private final long recoveryNanos;
+    private UnsentIds unsentIds = new UnsentIds();
     private int nextIndex;
     private long highestEvictedId;
     private long startClockId;
@@ -28,6 +30,36 @@ final class ResendDetector {
     /** Sets the id above which {@code nextRequestId} generates the ids of this session. */
     void setStartClockId(long requestId) {
         startClockId = requestId;
+    }
+
+    void setUnsentIds(UnsentIds unsentIds) {
+        this.unsentIds = unsentIds;
+    }
+
+    /** Classifies the id of a request that the session is about to send, and that is therefore no longer unsent. */
+    IdSource claimId(long requestId, boolean isResend, long nowNanos) {
+        return selectSource(requestId, unsentIds.removeId(requestId), isResend, nowNanos);
+    }
+
+    /** Classifies the id of a request that the session will not send. */
+    IdSource classifyId(long requestId, boolean isResend, long nowNanos) {
+        return selectSource(requestId, unsentIds.containsId(requestId), isResend, nowNanos);
+    }
+
+    /** Makes a generated id whose copies were all refused new again. Returns false if another session has sent it. */
+    boolean releaseId(long requestId) {
+        if (unsentIds.isResent(requestId)) {
+            return false;
+        }
+        unsentIds.addId(requestId);
+        return true;
+    }
+
+    private IdSource selectSource(long requestId, boolean isUnsent, boolean isResend, long nowNanos) {
+        if (isUnsent && !isResend) {
+            return IdSource.GENERATED;
+        }
+        return isResend || mayHaveRun(requestId, nowNanos) ? IdSource.RESENT : IdSource.CHOSEN;
     }
 
     void onConnected(long nowNanos) {

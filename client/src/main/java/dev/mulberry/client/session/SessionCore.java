@@ -7,6 +7,7 @@ import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.BookDecoder;
+import dev.mulberry.protocol.BooleanType;
 import dev.mulberry.protocol.CancelEndedDecoder;
 import dev.mulberry.protocol.ConfirmationDecoder;
 import dev.mulberry.protocol.DigestDecoder;
@@ -27,7 +28,6 @@ import dev.mulberry.protocol.QuotaDecoder;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.RequestIdStatusDecoder;
 import dev.mulberry.protocol.RequestRejectedDecoder;
-import dev.mulberry.protocol.RequestStartedDecoder;
 import dev.mulberry.protocol.RequestStatusDecoder;
 import dev.mulberry.protocol.SelectShardsEncoder;
 import dev.mulberry.protocol.ShardLeadersDecoder;
@@ -67,6 +67,7 @@ public final class SessionCore {
     private final ReportStream reports;
     private final SiteReachability siteReachability = new SiteReachability();
     private final ReportWindow window;
+    private final ReferenceClock referenceClock = new ReferenceClock();
     private final StreamStart streamStart = new StreamStart();
     private final long connectDeadlineNanos;
 
@@ -91,7 +92,15 @@ public final class SessionCore {
         this.random = random;
         options.getResumeToken().requireCoverage(getShardMask());
         this.cursors = options.getResumeToken().createCursors();
-        this.requests = new PendingRequests(cursors, codecs.requests, options, listener, this::sendQuery, nanoClock);
+        this.requests = new PendingRequests(
+                random.nextLong(1, Long.MAX_VALUE),
+                cursors,
+                codecs.requests,
+                options,
+                listener,
+                this::sendQuery,
+                referenceClock,
+                nanoClock);
         this.queries = new PendingQueries(cursors, options.getRequestTimeout(), random);
         this.cancelRelay = new CancelRelay(
                 options.getCancelRelayDelay(),
@@ -120,27 +129,27 @@ public final class SessionCore {
         this.window = new ReportWindow(options.getReportWindowBytes());
         this.connectDeadlineNanos =
                 nanoClock.getAsLong() + options.getConnectTimeout().toNanos();
-        this.links = new SiteLinks(connector, options, codecs, nanoClock, random, new LinkHandler());
+        this.links = new SiteLinks(connector, options, codecs, nanoClock, referenceClock, random, new LinkHandler());
     }
 
     /** States that ids from the wall clock in microseconds, up to {@code requestId}, were generated before this session. */
     public void setStartClockId(long requestId) {
-        requests.setStartClockId(requestId);
+        requests.getResendDetector().setStartClockId(requestId);
     }
 
     /** Sets the ids that are known to be new. Any other id may be that of a resend. */
     public void setUnsentIds(UnsentIds unsentIds) {
-        requests.setUnsentIds(unsentIds);
+        requests.getResendDetector().setUnsentIds(unsentIds);
     }
 
     /** Sets where this session records the sites of its postings. */
     public void setPostingSites(PostingSites postingSites) {
-        requests.setPostingSites(postingSites);
+        requests.getSender().setPostingSites(postingSites);
     }
 
-    /** Returns whether the node has yet to start the request, so that a report with its id answers another process. */
+    /** Returns whether the request lacks its first report, so that a report with its id may answer another process. */
     public boolean isAwaitingStart(long requestId) {
-        return requests.isAwaitingStart(requestId);
+        return requests.isAwaitingFirstReport(requestId);
     }
 
     /** Sends {@code request} now or after the next logon. Its answer goes to the listener. */
@@ -148,19 +157,36 @@ public final class SessionCore {
         sendRequest(request, /* ageNanos= */ 0);
     }
 
-    /** Sends {@code request} with a request timeout that is shorter by {@code ageNanos}. */
+    /**
+     * Sends {@code request} with a request timeout that is shorter by {@code ageNanos}. If that is positive, the venue
+     * rejects a first copy that arrives after the timeout.
+     */
     public void sendRequest(Request request, long ageNanos) {
+        submitRequest(request, ageNanos, /* isResend= */ false);
+    }
+
+    /** Sends {@code request}, of which the application may have sent an earlier copy from any process. */
+    public void resendRequest(Request request) {
+        submitRequest(request, /* ageNanos= */ 0, /* isResend= */ true);
+    }
+
+    private void submitRequest(Request request, long ageNanos, boolean isResend) {
         long nowNanos = nanoClock.getAsLong();
         if (closed) {
-            requests.rejectCopy(request, nowNanos, Reason.UNAVAILABLE, CLOSED_DETAIL);
+            requests.getRefusals().rejectUnsentRequest(request, isResend, nowNanos, Reason.UNAVAILABLE, CLOSED_DETAIL);
         } else if (request instanceof Cancel cancel && isOutsideRoute(cancel.instrument())) {
             hasSentCancel = true;
             offRouteCancels.sendCancel(cancel);
         } else if (isOutsideRoute(request.instrument()) && !request.isCancel()) {
-            requests.rejectCopy(
-                    request, nowNanos, Reason.NOT_PERMITTED, "the session's LeaderRoute lacks the instrument's shard");
+            requests.getRefusals()
+                    .rejectUnsentRequest(
+                            request,
+                            isResend,
+                            nowNanos,
+                            Reason.NOT_PERMITTED,
+                            "the session's LeaderRoute lacks the instrument's shard");
         } else {
-            requests.addRequest(request, ageNanos, links.getWriter(), nowNanos);
+            requests.addRequest(request, ageNanos, isResend, links.getWriter(), nowNanos);
             if (request.isCancel()) {
                 hasSentCancel = true;
                 cancelRelay.addCancel(request, nowNanos);
@@ -168,12 +194,12 @@ public final class SessionCore {
         }
     }
 
-    /** Repeats {@code massCancel} as if this session had had it accepted {@code ageNanos} ago. */
+    /** Repeats {@code massCancel}, which a site has accepted from an earlier session. {@code ageNanos} is ignored. */
     public void repeatMassCancel(MassCancel massCancel, long ageNanos) {
         if (closed) {
             listener.onCancelRepeatAbandoned(massCancel);
         } else {
-            requests.repeatMassCancel(massCancel, ageNanos, links.getWriter());
+            requests.repeatMassCancel(massCancel, links.getWriter());
         }
     }
 
@@ -201,7 +227,7 @@ public final class SessionCore {
             return;
         }
         links.close(/* logOut= */ false);
-        links = new SiteLinks(connector, options, codecs, nanoClock, random, new LinkHandler());
+        links = new SiteLinks(connector, options, codecs, nanoClock, referenceClock, random, new LinkHandler());
         if (policy == MovePolicy.ACCEPT_OLDER_STATE) {
             cursors.clearSeen();
         }
@@ -226,6 +252,11 @@ public final class SessionCore {
     /** Returns the futures for the start of the report streams. Thread-safe. */
     public StreamStart getStreamStart() {
         return streamStart;
+    }
+
+    /** Returns the session's estimate of the venue's time. Thread-safe. */
+    public ReferenceClock getReferenceClock() {
+        return referenceClock;
     }
 
     /** Returns the array, which this session keeps current, of the objects that each message reads. */
@@ -276,8 +307,12 @@ public final class SessionCore {
         closeSession(null);
     }
 
-    PendingRequests getRequests() {
-        return requests;
+    /** Sends copies of {@code cancels}, which {@code source} has sent to another site. */
+    void relayCancels(PendingRequests source, List<Request> cancels) {
+        if (!closed) {
+            hasSentCancel = true;
+            requests.addRelayedCancels(source, cancels, links.getWriter(), nanoClock.getAsLong());
+        }
     }
 
     private long getShardMask() {
@@ -332,7 +367,6 @@ public final class SessionCore {
 
     private final class LinkHandler implements SiteLinks.Handler {
         private final RequestRejectedDecoder requestRejected = new RequestRejectedDecoder();
-        private final RequestStartedDecoder requestStarted = new RequestStartedDecoder();
 
         @Override
         public void onActivated(LogonDetails newLogon, GatewayLink link) {
@@ -355,7 +389,7 @@ public final class SessionCore {
             }
             long venueShardMask = -1L >>> (Long.SIZE - newLogon.shardCount());
             streamStart.onSubscribed(subscribes ? getShardMask() & venueShardMask : 0, nanoClock.getAsLong());
-            requests.onConnected(writer, newLogon, subscribes, link.getLogonNanos());
+            requests.onConnected(writer, newLogon.getSite(), subscribes, link.getLogonNanos());
             queries.resendQueries(writer);
             listener.onConnected(newLogon);
         }
@@ -400,12 +434,10 @@ public final class SessionCore {
         public void onFrame(Frame frame) {
             switch (frame.getTemplateId()) {
                 case ExecutionReportDecoder.TEMPLATE_ID -> reports.onReport(frame, Objects.requireNonNull(logon));
-                case RequestStartedDecoder.TEMPLATE_ID ->
-                    requests.onRequestStarted(frame.decode(requestStarted).requestId());
                 case ConfirmationDecoder.TEMPLATE_ID -> reports.onConfirmation(frame);
                 case StreamPositionsDecoder.TEMPLATE_ID -> {
                     reports.onStreamPositions(frame);
-                    requests.sendHeldRequests(links.getWriter());
+                    requests.getSender().sendHeldRequests(links.getWriter());
                 }
                 case UnreachableSitesDecoder.TEMPLATE_ID -> siteReachability.onUnreachableSites(frame, listener);
                 case LogClosedDecoder.TEMPLATE_ID -> reports.onLogClosed(frame);
@@ -418,9 +450,11 @@ public final class SessionCore {
                             requestRejected.detail(),
                             nanoClock.getAsLong());
                 }
-                case MassCancelAcceptedDecoder.TEMPLATE_ID ->
+                case MassCancelAcceptedDecoder.TEMPLATE_ID -> {
+                    MassCancelAcceptedDecoder accepted = frame.decode(new MassCancelAcceptedDecoder());
                     requests.onMassCancelAccepted(
-                            frame.decode(new MassCancelAcceptedDecoder()).requestId());
+                            accepted.requestId(), accepted.repeated() == BooleanType.TRUE, links.getWriter());
+                }
                 case CancelEndedDecoder.TEMPLATE_ID -> onCancelEnded(frame.decode(new CancelEndedDecoder()));
                 case QueryRejectedDecoder.TEMPLATE_ID -> {
                     QueryRejectedDecoder rejected = frame.decode(new QueryRejectedDecoder());

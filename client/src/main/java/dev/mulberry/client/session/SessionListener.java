@@ -49,6 +49,16 @@ public interface SessionListener {
     default void onMassCancelAccepted(Request request) {}
 
     /**
+     * Override this instead of {@link #onMassCancelAccepted(Request)} to learn whether the mass cancel was a repeat.
+     *
+     * @param repeated whether the site had applied a mass cancel with this id before, so that this copy ended nothing.
+     *     If {@code request} was meant as a new mass cancel, send it again with a new id
+     */
+    default void onMassCancelAccepted(Request request, boolean repeated) {
+        onMassCancelAccepted(request);
+    }
+
+    /**
      * Reports that {@code site} has accepted a copy of a cancel or mass cancel that the session's own site has not answered. Its
      * reports follow once the session's site works again, or after a move.
      */

@@ -63,6 +63,7 @@ final class SiteLinks implements GatewayLink.Owner {
     private final SessionOptions options;
     private final SessionCodecs codecs;
     private final LongSupplier nanoClock;
+    private final ReferenceClock referenceClock;
     private final RandomGenerator random;
     private final Handler handler;
     private final FailoverTimeout timeout;
@@ -99,12 +100,14 @@ final class SiteLinks implements GatewayLink.Owner {
             SessionOptions options,
             SessionCodecs codecs,
             LongSupplier nanoClock,
+            ReferenceClock referenceClock,
             RandomGenerator random,
             Handler handler) {
         this.connector = connector;
         this.options = options;
         this.codecs = codecs;
         this.nanoClock = nanoClock;
+        this.referenceClock = referenceClock;
         this.random = random;
         this.handler = handler;
         this.timeout = new FailoverTimeout(options.getFailoverTimeout(), nanoClock.getAsLong());
@@ -400,7 +403,7 @@ final class SiteLinks implements GatewayLink.Owner {
     }
 
     private GatewayLink openLink(int nodeIndex) {
-        return new GatewayLink(connector, nodeIndex, options, codecs, nanoClock, this);
+        return new GatewayLink(connector, nodeIndex, options, codecs, nanoClock, referenceClock, this);
     }
 
     private void closeHomeProbe() {

@@ -21,10 +21,17 @@ final class UncertainRequests {
     /** As many as a node keeps for a connection. Each delays the mass cancel, and an overload can refuse any number. */
     private static final int MAX_REFUSED_COUNT = 256;
 
-    /** @param site where the first copy was sent */
+    /**
+     * @param site where the first copy was sent
+     * @param overtaken whether a mass cancel that covers it may precede it at that site
+     */
     private record Target(Request request, int site, boolean mayBeAtAnotherSite, boolean overtaken) {
         int getInstrumentId() {
             return Objects.requireNonNull(request.instrument()).id();
+        }
+
+        Target markOvertaken() {
+            return new Target(request, site, mayBeAtAnotherSite, /* overtaken= */ true);
         }
 
         boolean isSettledBy(ExecutionReportDecoder report) {
@@ -62,13 +69,18 @@ final class UncertainRequests {
         }
     }
 
-    /** Adds a request that may start after a mass cancel that covers it, and so must be named for as long as it is live. */
-    void addOvertakenRequest(Request request) {
+    /**
+     * Adds a request that may start after a mass cancel that covers it, and so must be named for as long as it is live.
+     * Returns whether it is a posting or order that was not known as such.
+     */
+    boolean addOvertakenRequest(Request request) {
         addRequest(request);
-        targetsById.computeIfPresent(
-                request.requestId(),
-                (requestId, target) -> new Target(
-                        target.request(), target.site(), target.mayBeAtAnotherSite(), /* overtaken= */ true));
+        Target target = targetsById.get(request.requestId());
+        if (target == null || target.overtaken()) {
+            return false;
+        }
+        targetsById.put(request.requestId(), target.markOvertaken());
+        return true;
     }
 
     /** Returns whether {@code request} is a posting or order that was absent. */
@@ -117,16 +129,21 @@ final class UncertainRequests {
                 new Target(target.request(), target.site(), /* mayBeAtAnotherSite= */ true, target.overtaken()));
     }
 
-    /** Writes the frames that precede a copy of {@code massCancel}. */
+    /**
+     * Writes the frames that precede a copy of {@code massCancel}. That copy can reach another site ahead of these
+     * names, so only the end of a named request settles it.
+     */
     void writeWithdrawals(Request massCancel, FrameWriter writer) {
-        targetsById.headMap(massCancel.requestId()).forEach((requestId, target) -> {
-            if (massCancel.coversInstrument(target.getInstrumentId())) {
-                writer.endFrame(writer.beginFrame(new WithdrawRequestEncoder())
-                        .massCancelId(massCancel.requestId())
-                        .instrumentId(target.getInstrumentId())
-                        .targetRequestId(requestId)
-                        .atAllSites(Protocol.encodeBoolean(target.mayBeAtAnotherSite())));
+        targetsById.headMap(massCancel.requestId()).replaceAll((requestId, target) -> {
+            if (!massCancel.coversInstrument(target.getInstrumentId())) {
+                return target;
             }
+            writer.endFrame(writer.beginFrame(new WithdrawRequestEncoder())
+                    .massCancelId(massCancel.requestId())
+                    .instrumentId(target.getInstrumentId())
+                    .targetRequestId(requestId)
+                    .atAllSites(Protocol.encodeBoolean(target.mayBeAtAnotherSite())));
+            return target.markOvertaken();
         });
     }
 

@@ -76,7 +76,7 @@ class CancelAdmissionTest extends SessionFixture {
     }
 
     @Test
-    void massCancelThatIsSentAfterItsRepeatKeepsItsAgeAndIsAnswered() {
+    void massCancelThatIsSentAfterItsRepeatStaysARepeatAndIsAnswered() {
         startSession(OPTIONS);
         for (long requestId = 1; requestId <= 2; requestId++) {
             core.repeatMassCancel(MassCancel.ofAllInstruments(requestId), /* ageNanos= */ 5_000_000_000L);
@@ -87,7 +87,7 @@ class CancelAdmissionTest extends SessionFixture {
         site.getActive().sendMessage(new MassCancelAcceptedEncoder(), accepted -> accepted.requestId(1));
 
         assertEvents("accepted 1");
-        assertThat(site.getActive().massCancelAgesMillis).hasSize(2).allMatch(age -> age >= 5000);
+        assertThat(site.getActive().massCancelAgesMillis).containsExactly(1L, 1L);
     }
 
     @Test

@@ -57,7 +57,7 @@ class CancelRelayTest extends SessionFixture {
     }
 
     @Test
-    void originalsOfARelayedMassCancelCarryItsAgeAndNameTheEarlierOrders() {
+    void originalsOfARelayedMassCancelAreMarkedAndNameTheEarlierOrders() {
         startSession(OPTIONS);
         Arrays.fill(site.nodeStates, FakeSite.NodeState.DOWN);
         advanceMillis(2000);
@@ -72,7 +72,7 @@ class CancelRelayTest extends SessionFixture {
         core.moveToSite(siteC, MovePolicy.ACCEPT_OLDER_STATE);
         advanceMillis(100);
 
-        assertThat(siteC.getActive().massCancelAgesMillis).hasSize(2).allMatch(age -> age > 4900 && age <= 5100);
+        assertThat(siteC.getActive().massCancelAgesMillis).containsExactly(-1L, 1L);
         assertThat(siteC.getActive().withdrawnIds).containsOnly(1L);
     }
 

@@ -305,7 +305,7 @@ class FailoverTest extends SessionFixture {
         sendOrder(1);
         advanceMillis(1_000);
 
-        assertEvents("UNAVAILABLE 1", "closed UNAVAILABLE");
+        assertEvents("OUTCOME_UNKNOWN 1", "closed UNAVAILABLE");
     }
 
     @Test

@@ -6,6 +6,7 @@ import dev.mulberry.client.model.Cursor;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.BookQueryDecoder;
+import dev.mulberry.protocol.BooleanType;
 import dev.mulberry.protocol.CancelDecoder;
 import dev.mulberry.protocol.DigestQueryDecoder;
 import dev.mulberry.protocol.EarlierCopy;
@@ -21,7 +22,7 @@ import dev.mulberry.protocol.LogonAcceptedEncoder;
 import dev.mulberry.protocol.LogonDecoder;
 import dev.mulberry.protocol.LogoutEncoder;
 import dev.mulberry.protocol.MassCancelDecoder;
-import dev.mulberry.protocol.NewRequestIdDecoder;
+import dev.mulberry.protocol.MessageHeaderEncoder;
 import dev.mulberry.protocol.OrderDecoder;
 import dev.mulberry.protocol.PostDecoder;
 import dev.mulberry.protocol.Protocol;
@@ -30,7 +31,6 @@ import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.RequestIdQueryDecoder;
 import dev.mulberry.protocol.RequestIdStatusEncoder;
 import dev.mulberry.protocol.RequestRejectedEncoder;
-import dev.mulberry.protocol.RequestStartedEncoder;
 import dev.mulberry.protocol.RequestStatusQueryDecoder;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.StreamPositionsEncoder;
@@ -72,8 +72,10 @@ final class FakeSite implements Connector {
     int nodeCount = nodeStates.length;
     boolean startsStreams = true;
 
-    /** Whether the nodes speak the protocol of release 0.5.0. */
-    boolean usesSchemaVersion3;
+    int schemaVersion = MessageHeaderEncoder.SCHEMA_VERSION;
+
+    /** Reference time minus the session's monotonic time, or 0 if the nodes have no reference time. */
+    long referenceOffsetNanos;
 
     /** The requests that {@code RequestIdQuery} finds. */
     final Set<Long> loggedIds = new HashSet<>();
@@ -126,6 +128,10 @@ final class FakeSite implements Connector {
         final FrameWriter output = new FrameWriter();
         final List<Long> withdrawnIds = new ArrayList<>();
         final List<Long> massCancelAgesMillis = new ArrayList<>();
+        final List<Long> senderIds = new ArrayList<>();
+        final List<Integer> senderTags = new ArrayList<>();
+        final List<Long> expiryTimestamps = new ArrayList<>();
+        final List<BooleanType> resendFlags = new ArrayList<>();
         final List<Long> requestIds = new ArrayList<>();
         final List<Integer> templateIds = new ArrayList<>();
         final List<Long> unconfirmedPositions = new ArrayList<>();
@@ -226,7 +232,9 @@ final class FakeSite implements Connector {
                 input.clear();
             }
             if (output.getLength() > 0) {
-                FrameWriter frames = usesSchemaVersion3 ? SchemaVersion3.convertFrames(output) : output;
+                FrameWriter frames = schemaVersion < MessageHeaderEncoder.SCHEMA_VERSION
+                        ? OlderSchema.convertFrames(output, schemaVersion)
+                        : output;
                 listener.onBytes(frames.getBuffer(), 0, frames.getLength());
                 output.clear();
             }
@@ -234,12 +242,18 @@ final class FakeSite implements Connector {
 
         private void handleFrame(Frame frame) {
             templateIds.add(frame.getTemplateId());
-            if (usesSchemaVersion3 && SchemaVersion3.UNKNOWN_TEMPLATE_IDS.contains(frame.getTemplateId())) {
-                return;
-            }
             switch (frame.getTemplateId()) {
                 case LogonDecoder.TEMPLATE_ID -> answerLogon();
-                case HeartbeatDecoder.TEMPLATE_ID -> sendMessage(new HeartbeatEncoder(), heartbeat -> {});
+                case HeartbeatDecoder.TEMPLATE_ID -> {
+                    long sentNanos = frame.decode(new HeartbeatDecoder()).sequence();
+                    sendMessage(
+                            new HeartbeatEncoder(),
+                            echo -> echo.sequence(sentNanos)
+                                    .referenceTimestamp(
+                                            referenceOffsetNanos == 0
+                                                    ? Protocol.NO_TIMESTAMP
+                                                    : sentNanos + referenceOffsetNanos));
+                }
                 case SubscribeReportsDecoder.TEMPLATE_ID -> {
                     SubscribeReportsDecoder subscription = frame.decode(new SubscribeReportsDecoder());
                     subscribed = true;
@@ -252,6 +266,9 @@ final class FakeSite implements Connector {
                 case OrderDecoder.TEMPLATE_ID -> {
                     OrderDecoder order = frame.decode(new OrderDecoder());
                     requestIds.add(order.requestId());
+                    senderTags.add(order.senderTag());
+                    expiryTimestamps.add(order.expiryTimestamp());
+                    resendFlags.add(order.resend());
                     Side side = order.side();
                     long price = order.price();
                     long quantity = order.quantity();
@@ -279,15 +296,12 @@ final class FakeSite implements Connector {
                     MassCancelDecoder massCancel = frame.decode(new MassCancelDecoder());
                     requestIds.add(massCancel.requestId());
                     massCancelAgesMillis.add(massCancel.ageMillis());
+                    senderIds.add(massCancel.senderId());
                 }
                 case WithdrawRequestDecoder.TEMPLATE_ID ->
                     withdrawnIds.add(frame.decode(new WithdrawRequestDecoder()).targetRequestId());
                 case LimitReportsDecoder.TEMPLATE_ID ->
                     reportLimits.add(frame.decode(new LimitReportsDecoder()).limitBytes());
-                case NewRequestIdDecoder.TEMPLATE_ID -> {
-                    long requestId = frame.decode(new NewRequestIdDecoder()).requestId();
-                    sendMessage(new RequestStartedEncoder(), started -> started.requestId(requestId));
-                }
                 case RequestIdQueryDecoder.TEMPLATE_ID -> {
                     RequestIdQueryDecoder query = frame.decode(new RequestIdQueryDecoder());
                     if (requestIdQueryHandler != null) {
@@ -325,6 +339,7 @@ final class FakeSite implements Connector {
                         new LogonAcceptedEncoder(),
                         accepted -> accepted.role(AccountRole.TRADER)
                                 .nodeId(site * 256 + nodeIndex + 1)
+                                .referenceTimestamp(referenceOffsetNanos)
                                 .siteCount((short) 3)
                                 .shardCount((short) 2)
                                 .otherSites(otherSites.keySet().stream()

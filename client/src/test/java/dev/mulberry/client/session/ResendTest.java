@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Order;
+import dev.mulberry.protocol.BooleanType;
+import dev.mulberry.protocol.EarlierCopy;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
@@ -18,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request is reported as rejected only if none of its copies can have run. */
 class ResendTest extends SessionFixture {
@@ -98,30 +99,41 @@ class ResendTest extends SessionFixture {
         assertEvents("OUTCOME_UNKNOWN 1", "closed", "OUTCOME_UNKNOWN 1");
     }
 
-    @ExpectedToFail("the shard cannot know of a copy that has yet to reach it")
+    /** The shard cannot know of a copy that has yet to reach it, so the application has to declare the resend. */
     @Test
     void aRefusedResendOfACounterIdWhoseFirstCopyIsStillInTransitIsUnknown() {
         startSession(OPTIONS);
         sendOrder(1);
         core.close();
         startSession(OPTIONS);
-        sendAndRefuseOrder(1);
+        core.resendRequest(Order.buy(1, BOND, 100, 10));
+        advanceMillis(1);
+        site.getActive().sendRejection(1, Reason.OVERLOADED, EarlierCopy.NONE);
 
         assertEvents("OUTCOME_UNKNOWN 1", "closed", "OUTCOME_UNKNOWN 1");
     }
 
-    @ExpectedToFail("after a lost connection, the session cannot tell whose copy of the id has run")
     @Test
-    void anEqualOrderOfAnotherProcessWithTheSameNewIdIsNoOutcomeAfterAFailover() {
-        generateIds(1);
+    void aCopyIsMarkedAsAResendOnceAnEarlierOneMayExist() {
         startSession(OPTIONS);
-        site.getActive().inputStalled = true;
         sendOrder(1);
-        killActiveNode();
-        site.getActive().sendFill(1, 1);
-        advanceMillis(31_000);
+        core.resendRequest(Order.buy(2, BOND, 100, 10));
+        advanceMillis(1);
+        assertThat(site.getActive().resendFlags).containsExactly(BooleanType.FALSE, BooleanType.TRUE);
 
-        assertThat(events).containsAnyOf("REQUEST_ID_REUSED 1", "OUTCOME_UNKNOWN 1");
+        killActiveNode();
+
+        assertThat(site.getActive().resendFlags).containsExactly(BooleanType.TRUE, BooleanType.TRUE);
+    }
+
+    @Test
+    void aResendThatIsInvalidUnderAnyRulesIsRejected() {
+        startSession(OPTIONS);
+        core.resendRequest(Order.buy(1, BOND, 100, 10));
+        advanceMillis(1);
+        site.getActive().sendRejection(1, Reason.NOT_PERMITTED, EarlierCopy.INVALID);
+
+        assertEvents("NOT_PERMITTED 1");
     }
 
     @Test

@@ -231,7 +231,7 @@ class RetryTest extends SessionFixture {
         core.moveToSite(site, MovePolicy.REQUIRE_SEEN_HISTORY);
         advanceMillis(5);
 
-        assertThat(site.getActive().requestIds).containsExactly(3L, 5L);
+        assertThat(site.getActive().requestIds).containsExactly(5L, 3L);
     }
 
     @Test

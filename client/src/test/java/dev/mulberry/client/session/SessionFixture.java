@@ -9,6 +9,7 @@ import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.ReportType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -58,6 +59,15 @@ abstract class SessionFixture implements SessionListener {
     void sendRequest(Request request) {
         advanceMillis(1);
         core.sendRequest(request);
+        advanceMillis(1);
+    }
+
+    void reportResting(long requestId, long position) {
+        site.getActive()
+                .sendReport(
+                        requestId,
+                        position,
+                        report -> report.reportType(ReportType.RESTING).flags().terminal(false));
         advanceMillis(1);
     }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.protocol.MassCancelAcceptedEncoder;
 import dev.mulberry.protocol.Reason;
-import dev.mulberry.protocol.ReportType;
 import org.junit.jupiter.api.Test;
 
 /** A mass cancel names each earlier request of its session that it might otherwise miss. */
@@ -59,7 +58,7 @@ class WithdrawalTest extends SessionFixture {
     }
 
     @Test
-    void aMassCancelThatIsRepeatedWithItsAgeNamesTheResentOrdersThatAreLive() {
+    void aMassCancelOfAnEarlierSessionNamesTheResentOrdersThatAreLive() {
         restartAndResendOrders();
 
         advanceMillis(1);
@@ -116,14 +115,5 @@ class WithdrawalTest extends SessionFixture {
         }
         reportResting(START_CLOCK_ID - 4, 1);
         site.getActive().sendFill(START_CLOCK_ID - 3, 2);
-    }
-
-    private void reportResting(long requestId, long position) {
-        site.getActive()
-                .sendReport(
-                        requestId,
-                        position,
-                        report -> report.reportType(ReportType.RESTING).flags().terminal(false));
-        advanceMillis(1);
     }
 }

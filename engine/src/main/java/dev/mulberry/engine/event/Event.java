@@ -31,12 +31,13 @@ public final class Event {
     /** An item is a posting's account, request id and site, and a quantity. */
     public static final int ITEM_WIDTH = 4;
 
-    /** The slots after the fields carry the two varints of an encoding that are not fields. */
+    /** The slots after the fields carry the varints of an encoding that are not fields. */
     static final int WALL_LEAD_SLOT = EventField.values().length;
 
     static final int ITEM_COUNT_SLOT = WALL_LEAD_SLOT + 1;
+    static final int SENDER_TAG_SLOT = ITEM_COUNT_SLOT + 1;
 
-    private static final long[] ZERO_VALUES = new long[ITEM_COUNT_SLOT + 1];
+    private static final long[] ZERO_VALUES = new long[SENDER_TAG_SLOT + 1];
 
     final long[] values = ZERO_VALUES.clone();
     final long[] items = new long[MAX_ITEM_COUNT * ITEM_WIDTH];
@@ -58,6 +59,12 @@ public final class Event {
 
     public Event set(EventField field, long value) {
         values[field.getSlot()] = value;
+        return this;
+    }
+
+    /** Marks this event, whose type has no items, as the first answer to the request of that sender. */
+    public Event setSenderTag(int senderTag) {
+        values[SENDER_TAG_SLOT] = Integer.toUnsignedLong(senderTag);
         return this;
     }
 
@@ -114,6 +121,11 @@ public final class Event {
 
     public long getRequestId() {
         return get(EventField.REQUEST_ID);
+    }
+
+    /** Returns the tag of the copy that ran if this is the first answer to a request that had one, and otherwise 0. */
+    public int getSenderTag() {
+        return (int) values[SENDER_TAG_SLOT];
     }
 
     public long getTargetRequestId() {

@@ -11,10 +11,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * uint16  format version (high 4 bits) and total length (low 12 bits)
- * uint8   type code
+ * uint8   type code, plus 128 if the event has a sender tag
  * int64   hybrid timestamp
  * varint  lead of the timestamp over the wall clock, in units of 65,536 ns
  * varint  each field of the type
+ * varint  sender tag, if any
  * varint  item count, then four varints per item (only for types with items)
  * </pre>
  *
@@ -30,6 +31,7 @@ public final class EventCodec {
     private static final int TIMESTAMP_OFFSET = 3;
     static final int HEADER_BYTES = 11;
     private static final int WALL_UNIT_BITS = 16;
+    private static final int TAGGED_CODE_BIT = 0x80;
     private static final int MALFORMED = Integer.MAX_VALUE;
 
     static final long PAYLOAD_BITS = 0x7F7F7F7F7F7F7F7FL;
@@ -37,8 +39,8 @@ public final class EventCodec {
 
     private static final int[] ITEM_SLOTS = IntStream.range(0, Event.ITEM_WIDTH).toArray();
 
-    /** For each type, the slots in {@link Event#values} of the varints that precede its items. */
-    private static final int[][] SLOTS_BY_CODE = new int[Byte.MAX_VALUE][];
+    /** For each type code, the slots in {@link Event#values} of the varints that precede its items. */
+    private static final int[][] SLOTS_BY_CODE = new int[1 << Byte.SIZE][];
 
     static {
         for (EventType type : EventType.values()) {
@@ -48,6 +50,9 @@ public final class EventCodec {
                 slots.add(Event.ITEM_COUNT_SLOT);
             }
             SLOTS_BY_CODE[type.getCode()] = slots.build().toArray();
+            SLOTS_BY_CODE[type.getCode() | TAGGED_CODE_BIT] = IntStream.concat(
+                            IntStream.of(SLOTS_BY_CODE[type.getCode()]), IntStream.of(Event.SENDER_TAG_SLOT))
+                    .toArray();
         }
     }
 
@@ -64,14 +69,22 @@ public final class EventCodec {
 
     /** Returns the type of the event at {@code offset}, or null if its code is unknown. */
     public static @Nullable EventType readType(DirectBuffer buffer, int offset) {
-        return EventType.findByCode(buffer.getByte(offset + TYPE_OFFSET));
+        return EventType.findByCode((byte) (readCode(buffer, offset) & ~TAGGED_CODE_BIT));
     }
 
     /** Returns whether the event at {@code offset} is a fill that leaves its order a remainder, without decoding it. */
     public static boolean isPartialFill(DirectBuffer buffer, int offset) {
-        // A fill ends with its remaining quantity and one byte of flags, and only the varint of 0 ends with a 0.
-        return readType(buffer, offset) == EventType.FILL
-                && buffer.getByte(offset + readLength(buffer, offset) - 2) != 0;
+        if (readType(buffer, offset) != EventType.FILL) {
+            return false;
+        }
+        int lastByteOffset = offset + readLength(buffer, offset) - 1;
+        if ((readCode(buffer, offset) & TAGGED_CODE_BIT) != 0) {
+            do {
+                lastByteOffset--;
+            } while (lastByteOffset > offset + HEADER_BYTES && buffer.getByte(lastByteOffset) < 0);
+        }
+        // The fields end with the remaining quantity and one byte of flags, and only the varint of 0 ends with a 0.
+        return buffer.getByte(lastByteOffset - 1) != 0;
     }
 
     /** Returns whether an event of this format version starts at {@code offset} and ends by {@code limit}. */
@@ -86,17 +99,17 @@ public final class EventCodec {
 
     /** Encodes {@code event} at {@code offset} and returns its length. It may overwrite the 7 bytes that follow. */
     public static int encode(Event event, MutableDirectBuffer buffer, int offset) {
-        EventType type = event.getType();
+        int code = event.getType().getCode() | (event.getSenderTag() == 0 ? 0 : TAGGED_CODE_BIT);
         event.values[Event.WALL_LEAD_SLOT] = (event.getTimestamp() - event.getWallNanos()) >>> WALL_UNIT_BITS;
         int position = offset + HEADER_BYTES;
-        for (int slot : SLOTS_BY_CODE[type.getCode()]) {
+        for (int slot : SLOTS_BY_CODE[code]) {
             position = writeVarint(buffer, position, event.values[slot]);
         }
         for (int slot = 0; slot < event.getItemCount() * Event.ITEM_WIDTH; slot++) {
             position = writeVarint(buffer, position, event.items[slot]);
         }
         int length = position - offset;
-        writeHeader(buffer, offset, length, type.getCode(), event.getTimestamp());
+        writeHeader(buffer, offset, length, (byte) code, event.getTimestamp());
         event.setEncoding(buffer, offset, length);
         return length;
     }
@@ -114,7 +127,8 @@ public final class EventCodec {
         int end = offset + readLength(buffer, offset);
         long timestamp = readTimestamp(buffer, offset);
         long[] values = event.reset(type).values;
-        int position = readVarints(buffer, offset + HEADER_BYTES, end, SLOTS_BY_CODE[type.getCode()], values, 0);
+        int position =
+                readVarints(buffer, offset + HEADER_BYTES, end, SLOTS_BY_CODE[readCode(buffer, offset)], values, 0);
         event.setTime(timestamp, timestamp - (values[Event.WALL_LEAD_SLOT] << WALL_UNIT_BITS));
         if (Long.compareUnsigned(values[Event.ITEM_COUNT_SLOT], Event.MAX_ITEM_COUNT) > 0) {
             return false;
@@ -130,6 +144,10 @@ public final class EventCodec {
         buffer.putShort(offset, (short) ((FORMAT_VERSION << LENGTH_BITS) | length), ByteOrder.LITTLE_ENDIAN);
         buffer.putByte(offset + TYPE_OFFSET, typeCode);
         buffer.putLong(offset + TIMESTAMP_OFFSET, timestamp, ByteOrder.LITTLE_ENDIAN);
+    }
+
+    private static int readCode(DirectBuffer buffer, int offset) {
+        return Byte.toUnsignedInt(buffer.getByte(offset + TYPE_OFFSET));
     }
 
     private static int writeVarint(MutableDirectBuffer buffer, int offset, long value) {

@@ -40,6 +40,12 @@ public final class EventLog {
     /** Valid during one entry, so not part of the state. */
     private boolean originVerified;
 
+    /** The request whose first answer is yet to get its tag. Valid during one command, so not part of the state. */
+    private long taggedRequestId;
+
+    private int taggedAccountId;
+    private int senderTag;
+
     public EventLog(ShardState state, EngineListener listener) {
         logs = state.logs();
         clock = state.clock();
@@ -87,6 +93,13 @@ public final class EventLog {
                 .set(EventField.INSTRUMENT_ID, instrumentId);
     }
 
+    /** Has the next event that answers this request carry {@code newSenderTag}, unless that is 0. */
+    public void tagFirstAnswer(int accountId, long requestId, int newSenderTag) {
+        taggedAccountId = accountId;
+        taggedRequestId = requestId;
+        senderTag = newSenderTag;
+    }
+
     /** Appends a local event, after an IMPORTED event if it depends on imports that the log does not name yet. */
     public void append(Event event) {
         acknowledgeImports();
@@ -97,6 +110,10 @@ public final class EventLog {
     public void appendBeforeAcknowledgement(Event event) {
         if (clock.getWallNanos() == HybridTimestamp.UNSTAMPED || !originVerified) {
             throw new IllegalStateException("event appended in an unstamped or unverified entry: " + event);
+        }
+        if (senderTag != 0 && event.getRequestId() == taggedRequestId && event.getAccountId() == taggedAccountId) {
+            event.setSenderTag(senderTag);
+            senderTag = 0;
         }
         budget.spendRows(WorkBudget.ROWS_PER_EVENT * (1L + event.getItemCount()));
         int length = EventCodec.encode(event.setTime(clock.issueTimestamp(), clock.getWallNanos()), encoding, 0);

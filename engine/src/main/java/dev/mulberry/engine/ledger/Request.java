@@ -33,6 +33,12 @@ public final class Request {
 
     public long replacedTimestamp;
 
+    /** See {@link Event#getSenderTag}. */
+    public int senderTag;
+
+    /** The value of the reason with which the request is rejected whatever the shard's state, or that of NONE. */
+    public short rejectionReason;
+
     /** See {@link EventField#SENDER_ID}. */
     public long senderId;
 
@@ -64,6 +70,8 @@ public final class Request {
         priceProtectionBps = 0;
         replacedRequestId = 0;
         replacedTimestamp = 0;
+        senderTag = 0;
+        rejectionReason = 0;
         senderId = 0;
         ageMillis = 0;
         forwarder = 0;

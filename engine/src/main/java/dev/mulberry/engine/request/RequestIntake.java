@@ -9,6 +9,7 @@ import dev.mulberry.engine.command.CancelCommandDecoder;
 import dev.mulberry.engine.command.MassCancelCommandDecoder;
 import dev.mulberry.engine.command.OrderCommandDecoder;
 import dev.mulberry.engine.command.PostCommandDecoder;
+import dev.mulberry.engine.command.RequestOptionsDecoder;
 import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
@@ -36,11 +37,15 @@ public final class RequestIntake {
     /** Earlier rules ignore the timeout and the price protection of a repeat. */
     private static final int FULL_HASH_RULES_VERSION = 5;
 
+    /** A site that runs earlier rules can decode neither a sender tag nor the reason of an expired request. */
+    private static final int SENDER_FIELDS_RULES_VERSION = 6;
+
     private final PostCommandDecoder postDecoder = new PostCommandDecoder();
     private final AmendCommandDecoder amendDecoder = new AmendCommandDecoder();
     private final OrderCommandDecoder orderDecoder = new OrderCommandDecoder();
     private final CancelCommandDecoder cancelDecoder = new CancelCommandDecoder();
     private final MassCancelCommandDecoder massCancelDecoder = new MassCancelCommandDecoder();
+    private final RequestOptionsDecoder optionsDecoder = new RequestOptionsDecoder();
     private final Request request = new Request();
     private final Order order = new Order();
 
@@ -81,8 +86,11 @@ public final class RequestIntake {
         request.quantity = postDecoder.quantity();
         request.minQuantity = postDecoder.minQuantity();
         request.timeoutMillis = postDecoder.suspendAfterSilenceMillis();
-        if (length >= PostCommandDecoder.BLOCK_LENGTH && hasReplacementRules()) {
+        if (length >= PostCommandDecoder.optionsEncodingOffset() && hasReplacementRules()) {
             request.replacedRequestId = postDecoder.replacedRequestId();
+        }
+        if (length >= PostCommandDecoder.BLOCK_LENGTH) {
+            readOptions(buffer, offset + PostCommandDecoder.optionsEncodingOffset());
         }
         logLotSize();
         lifecycle.getOperatorCutoffs().logAppliedCutoffs();
@@ -99,8 +107,11 @@ public final class RequestIntake {
         request.minQuantity = orderDecoder.minQuantity();
         request.timeoutMillis = orderDecoder.quotaWaitMillis();
         request.priceProtectionBps = orderDecoder.priceProtectionBps();
-        if (length >= OrderCommandDecoder.BLOCK_LENGTH && hasReplacementRules()) {
+        if (length >= OrderCommandDecoder.optionsEncodingOffset() && hasReplacementRules()) {
             request.replacedTimestamp = orderDecoder.replacedTimestamp();
+        }
+        if (length >= OrderCommandDecoder.BLOCK_LENGTH) {
+            readOptions(buffer, offset + OrderCommandDecoder.optionsEncodingOffset());
         }
         order.setWaitTerms(request.timeoutMillis, request.priceProtectionBps);
         if (Request.isValidId(request.instrumentId) && log.canAppend() && !hasDeferredCancel()) {
@@ -109,7 +120,7 @@ public final class RequestIntake {
         admitRequest(OrderCommandDecoder.TEMPLATE_ID, orders.getCount());
     }
 
-    public void applyAmend(DirectBuffer buffer, int offset) {
+    public void applyAmend(DirectBuffer buffer, int offset, int length) {
         amendDecoder.wrap(buffer, offset, AmendCommandDecoder.BLOCK_LENGTH, AmendCommandDecoder.SCHEMA_VERSION);
         request.reset(
                 amendDecoder.accountId(),
@@ -118,6 +129,9 @@ public final class RequestIntake {
                 amendDecoder.targetRequestId());
         request.price = amendDecoder.price();
         request.quantity = amendDecoder.quantity();
+        if (length >= AmendCommandDecoder.BLOCK_LENGTH) {
+            readOptions(buffer, offset + AmendCommandDecoder.optionsEncodingOffset());
+        }
         admitRequest(AmendCommandDecoder.TEMPLATE_ID, state.pending().getCount());
     }
 
@@ -269,6 +283,18 @@ public final class RequestIntake {
         }
     }
 
+    private void readOptions(DirectBuffer buffer, int offset) {
+        RequestOptionsDecoder options = optionsDecoder.wrap(buffer, offset);
+        request.rejectionReason = options.rejectionReason();
+        if (state.controls().getRulesVersion() >= SENDER_FIELDS_RULES_VERSION) {
+            request.senderTag = options.senderTag();
+            long expiryTimestamp = options.expiryTimestamp();
+            if (expiryTimestamp != Protocol.NO_TIMESTAMP && state.clock().getWallNanos() > expiryTimestamp) {
+                request.rejectionReason = Reason.REQUEST_EXPIRED.value();
+            }
+        }
+    }
+
     private boolean hasReplacementRules() {
         return state.controls().getRulesVersion() >= Replacements.FIRST_RULES_VERSION;
     }
@@ -343,6 +369,7 @@ public final class RequestIntake {
         long firstEventIndex = state.logs().getLastIndex(state.getLocalSite()) + 1;
         state.requests()
                 .addRequest(request.accountId, request.requestId, request.instrumentId, argumentHash, firstEventIndex);
+        log.tagFirstAnswer(request.accountId, request.requestId, request.senderTag);
     }
 
     /** A cancel is safe to repeat and to defer, so fewer conditions refuse it. */
@@ -369,6 +396,8 @@ public final class RequestIntake {
             lifecycle.getCancels().startCancel(request);
         } else if (isCancelledInAdvance(status)) {
             request.reject(log, Reason.TARGET_CLOSED);
+        } else if (request.rejectionReason != Reason.NONE.value()) {
+            request.reject(log, Reason.get(request.rejectionReason));
         } else if (templateId == AmendCommandDecoder.TEMPLATE_ID) {
             lifecycle.getAmends().startAmend(request);
         } else if (state.requests().findCoveringMassCancel(request.accountId, request.requestId, request.instrumentId)

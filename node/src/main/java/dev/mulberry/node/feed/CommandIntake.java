@@ -1,9 +1,5 @@
 package dev.mulberry.node.feed;
 
-import dev.mulberry.engine.command.AmendCommandDecoder;
-import dev.mulberry.engine.command.MessageHeaderDecoder;
-import dev.mulberry.engine.command.OrderCommandDecoder;
-import dev.mulberry.engine.command.PostCommandDecoder;
 import dev.mulberry.node.feed.codec.CommandDecoder;
 import dev.mulberry.node.runtime.EngineMemoryBudget.Verdict;
 import dev.mulberry.node.shard.Shard;
@@ -27,26 +23,14 @@ final class CommandIntake {
     /** The number of a command that the leader itself issued, which is in no other queue. */
     private static final long OWN_COMMAND = 0;
 
-    private enum CommandKind {
-        /** A request that {@code NewRequestId} preceded. */
-        ANNOUNCED,
-        UNANNOUNCED,
-        /** It is never announced, and equals no request that is. */
-        CANCEL
-    }
-
-    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final LongArrayQueue commandNumbers = new LongArrayQueue();
     private final ArrayDeque<Subscription> senders = new ArrayDeque<>();
     private final LongArrayQueue accountIds = new LongArrayQueue();
     private final LongArrayQueue requestIds = new LongArrayQueue();
-    private final ArrayDeque<CommandKind> kinds = new ArrayDeque<>();
-    private final UnannouncedRequests unannouncedRequests = new UnannouncedRequests();
 
     private final Shard shard;
     private final DiskReserveGuard diskReserve;
     private final MemoryGuard memoryGuard;
-    private boolean currentCommandStarted;
 
     CommandIntake(Shard shard) {
         this.shard = shard;
@@ -79,7 +63,6 @@ final class CommandIntake {
             senders.add(sender);
             accountIds.addLong(command.accountId());
             requestIds.addLong(command.requestId());
-            kinds.add(classifyCommand(command.hasNewId() == 1, commandBytes));
             shard.proposeRequest(commandBytes, 0, commandBytes.capacity());
         }
     }
@@ -92,32 +75,6 @@ final class CommandIntake {
     /** Returns whether an outcome is that of a gateway's command, and not of a deferred cancel that runs before it. */
     boolean isApplying(int accountId, long requestId) {
         return hasCurrentSender() && accountIds.peekLong() == accountId && requestIds.peekLong() == requestId;
-    }
-
-    /** Call before each local event is sent, so that a gateway can tell the events of its command from another's with the same id. */
-    void onAnswer(int accountId, long requestId, long eventIndex) {
-        if (currentCommandStarted || !isApplying(accountId, requestId)) {
-            return;
-        }
-        currentCommandStarted = true;
-        if (hasNewId()) {
-            getCurrentSender().addStart(getCurrentCommandNumber());
-        }
-        if (kinds.element() != CommandKind.CANCEL) {
-            unannouncedRequests.recordRequest(accountId, eventIndex, hasNewId());
-        }
-    }
-
-    /** Answers the current command, which equals a request that ran. If both had a new id, two processes have generated it. */
-    void answerDuplicate(int accountId, long requestId, long firstEventIndex) {
-        if (hasNewId()) {
-            if (!unannouncedRequests.mayContainRequest(accountId, firstEventIndex)) {
-                getCurrentSender().addRefusal(getCurrentCommandNumber(), Reason.REQUEST_ID_REUSED);
-                return;
-            }
-            getCurrentSender().addStart(getCurrentCommandNumber());
-        }
-        getCurrentSender().addDuplicate(getCurrentCommandNumber(), firstEventIndex);
     }
 
     Subscription getCurrentSender() {
@@ -133,8 +90,6 @@ final class CommandIntake {
             senders.remove().onCommandApplied(commandNumbers.peekLong());
             accountIds.pollLong();
             requestIds.pollLong();
-            kinds.remove();
-            currentCommandStarted = false;
         }
         commandNumbers.pollLong();
     }
@@ -144,24 +99,6 @@ final class CommandIntake {
         senders.clear();
         accountIds.clear();
         requestIds.clear();
-        kinds.clear();
-        unannouncedRequests.clear();
-        currentCommandStarted = false;
-    }
-
-    private CommandKind classifyCommand(boolean hasNewId, DirectBuffer command) {
-        int templateId = command.capacity() < MessageHeaderDecoder.ENCODED_LENGTH
-                ? MessageHeaderDecoder.templateIdNullValue()
-                : header.wrap(command, 0).templateId();
-        return switch (templateId) {
-            case PostCommandDecoder.TEMPLATE_ID, AmendCommandDecoder.TEMPLATE_ID, OrderCommandDecoder.TEMPLATE_ID ->
-                hasNewId ? CommandKind.ANNOUNCED : CommandKind.UNANNOUNCED;
-            default -> CommandKind.CANCEL;
-        };
-    }
-
-    private boolean hasNewId() {
-        return kinds.element() == CommandKind.ANNOUNCED;
     }
 
     private boolean hasCurrentSender() {

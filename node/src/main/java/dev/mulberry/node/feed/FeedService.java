@@ -126,9 +126,6 @@ public final class FeedService implements ShardService {
         int accountId = event.getAccountId();
         int postingAccountId = event.getPostingAccountId();
         activity.recordEvent(origin, index, accountId, postingAccountId);
-        if (origin == shard.getNodeContext().getSite()) {
-            intake.onAnswer(accountId, event.getRequestId(), index);
-        }
         for (int i = 0; i < openSubscriptions.size(); i++) {
             Subscription subscription = openSubscriptions.get(i);
             if (subscription.getFilter().matches(accountId, postingAccountId)) {
@@ -140,7 +137,7 @@ public final class FeedService implements ShardService {
     @Override
     public void onDuplicate(int accountId, long requestId, int instrumentId, long firstEventIndex) {
         if (intake.isApplying(accountId, requestId)) {
-            intake.answerDuplicate(accountId, requestId, firstEventIndex);
+            intake.getCurrentSender().addDuplicate(intake.getCurrentCommandNumber(), firstEventIndex);
         }
     }
 

@@ -127,7 +127,6 @@ public final class ReportWriter {
         INTS.set(bytes, offset + instrumentIdEncodingOffset(), event.getInstrumentId());
         LONGS.set(bytes, offset + priceEncodingOffset(), event.get(EventField.PRICE));
         LONGS.set(bytes, offset + quantityEncodingOffset(), event.get(EventField.QUANTITY));
-        INTS.set(bytes, offset + senderTagEncodingOffset(), 0);
         return offset;
     }
 
@@ -160,6 +159,7 @@ public final class ReportWriter {
                 getOptionalQuantity(event, EventField.REMAINING_QUANTITY));
         INTS.set(bytes, offset + counterpartyAccountIdEncodingOffset(), event.getInt(EventField.POSTING_ACCOUNT_ID));
         LONGS.set(bytes, offset + counterpartyRequestIdEncodingOffset(), event.get(EventField.POSTING_REQUEST_ID));
+        INTS.set(bytes, offset + senderTagEncodingOffset(), event.getSenderTag());
     }
 
     /** The dealer learns neither the size of the order nor whether it waited. */
@@ -173,6 +173,7 @@ public final class ReportWriter {
         LONGS.set(bytes, offset + remainingQuantityEncodingOffset(), Protocol.UNKNOWN_QUANTITY);
         INTS.set(bytes, offset + counterpartyAccountIdEncodingOffset(), event.getAccountId());
         LONGS.set(bytes, offset + counterpartyRequestIdEncodingOffset(), event.getRequestId());
+        INTS.set(bytes, offset + senderTagEncodingOffset(), Protocol.NO_SENDER_TAG);
     }
 
     private static long getOptionalQuantity(Event event, EventField field) {

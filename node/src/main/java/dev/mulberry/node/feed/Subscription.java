@@ -7,7 +7,6 @@ import dev.mulberry.node.feed.codec.CancelDeferredEncoder;
 import dev.mulberry.node.feed.codec.ClosedLogEncoder;
 import dev.mulberry.node.feed.codec.CommandDuplicateEncoder;
 import dev.mulberry.node.feed.codec.CommandRefusedEncoder;
-import dev.mulberry.node.feed.codec.CommandStartedEncoder;
 import dev.mulberry.node.feed.codec.FeedBatchEncoder;
 import dev.mulberry.node.feed.codec.HighestRequestIdEncoder;
 import dev.mulberry.node.feed.codec.LiveEventEncoder;
@@ -29,7 +28,6 @@ final class Subscription {
     private final FeedBatchEncoder batchEncoder = new FeedBatchEncoder();
     private final LiveEventEncoder eventEncoder = new LiveEventEncoder();
     private final CommandRefusedEncoder refusedEncoder = new CommandRefusedEncoder();
-    private final CommandStartedEncoder startedEncoder = new CommandStartedEncoder();
     private final HighestRequestIdEncoder highestIdEncoder = new HighestRequestIdEncoder();
     /** The oldest incarnation of each origin that has not been reported as closed. */
     private final int[] openIncarnations;
@@ -161,10 +159,6 @@ final class Subscription {
                 .commandNumber(commandNumber)
                 .reason(Reason.OVERLOADED.value())
                 .accountAtLimit(BatchWriter.encodeFlag(true)));
-    }
-
-    void addStart(long commandNumber) {
-        endItem(batch.beginMessage(startedEncoder).commandNumber(commandNumber));
     }
 
     void addDuplicate(long commandNumber, long firstEventIndex) {

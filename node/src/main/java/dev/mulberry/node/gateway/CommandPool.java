@@ -74,9 +74,7 @@ final class CommandPool {
         command.setSession(null);
         command.massCancel = null;
         command.ruleRejection = null;
-        command.hasNewId = false;
         command.withdrawnWhileHeld = false;
-        command.ageMillis = 0;
         command.withdrawnRequestId = PendingCommand.NO_TARGET;
         freeCommands.push(command);
     }

@@ -1,7 +1,5 @@
 package dev.mulberry.node.gateway;
 
-import dev.mulberry.engine.command.MassCancelCommandEncoder;
-import dev.mulberry.engine.command.MessageHeaderEncoder;
 import dev.mulberry.node.feed.BatchWriter;
 import dev.mulberry.node.feed.Cursor;
 import dev.mulberry.node.feed.ReportWriter;
@@ -11,13 +9,11 @@ import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.MassCancelAcceptedEncoder;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
-import dev.mulberry.protocol.RequestStartedEncoder;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,9 +48,6 @@ final class CommandQueue {
             Reason.REQUEST_ID_REUSED,
             "requestId is that of an earlier mass cancel, so this one ended nothing; send a new id");
 
-    /** Over a millisecond, so that a clock that runs 0.1% fast overstates no age. */
-    private static final long NANOS_PER_AGE_MILLI = 1_001_000;
-
     private static final Map<Reason, Rejection> SHARD_REJECTIONS = new EnumMap<>(Reason.class);
 
     static {
@@ -78,7 +71,6 @@ final class CommandQueue {
 
     private final OverdueCancels overdueCancels = new OverdueCancels();
     private final CommandEncoder encoder = new CommandEncoder();
-    private final RequestStartedEncoder startedEncoder = new RequestStartedEncoder();
     private final GatewayContext context;
     private final int shardId;
     private final CommandPool pool;
@@ -150,9 +142,6 @@ final class CommandQueue {
                 pool.releaseCommand(command);
                 continue;
             }
-            if (command.ageMillis > 0) {
-                updateAge(command);
-            }
             batch.endMessage(batch.beginMessage(encoder)
                     .commandNumber(nextNumber)
                     .refusable(BatchWriter.encodeFlag(!command.cancel && !command.transmitted))
@@ -160,7 +149,6 @@ final class CommandQueue {
                     .requestId(command.requestId)
                     .instrumentId(command.instrumentId)
                     .repeatOnly(BatchWriter.encodeFlag(command.ruleRejection != null))
-                    .hasNewId(BatchWriter.encodeFlag(command.hasNewId))
                     .putCommand(command.bytes, 0, command.length));
             command.retransmitted = command.transmitted;
             command.transmitted = true;
@@ -205,31 +193,6 @@ final class CommandQueue {
                     ? command.getSession().getStream(shardId).checkEarlierCopy(command.requestId)
                     : EarlierCopy.NOT_CHECKED;
             context.rejectCommand(command, uncertain ? REPEAT_REFUSED : Objects.requireNonNull(rejection), earlierCopy);
-        }
-    }
-
-    /** Call when a leader answers again, before its reports. Earlier output would make a cut-off node look alive to the client. */
-    void reportRequeuedStarts() {
-        for (PendingCommand command : unsent) {
-            if (command.transmitted) {
-                reportStart(command);
-            }
-        }
-    }
-
-    void onStarted(long commandNumber) {
-        PendingCommand command = findInFlight(commandNumber);
-        if (command != null) {
-            reportStart(command);
-        }
-    }
-
-    /** Tells a client that announced the id of {@code command} that it has run or may have, and so is no longer new. */
-    private void reportStart(PendingCommand command) {
-        if (command.hasNewId) {
-            command.hasNewId = false;
-            FrameWriter output = command.getSession().getOutput();
-            output.endFrame(output.beginFrame(startedEncoder).requestId(command.requestId));
         }
     }
 
@@ -355,14 +318,6 @@ final class CommandQueue {
         }
     }
 
-    /** Adds the time that the repeat of a mass cancel has waited here to the age in its engine command. */
-    private void updateAge(PendingCommand repeat) {
-        long waitMillis = (context.getNowNanos() - repeat.arrivalNanos) / NANOS_PER_AGE_MILLI;
-        new MassCancelCommandEncoder()
-                .wrap(new UnsafeBuffer(repeat.bytes), MessageHeaderEncoder.ENCODED_LENGTH)
-                .ageMillis(Math.min(repeat.ageMillis, Long.MAX_VALUE - waitMillis) + waitMillis);
-    }
-
     /** Appends a withdrawal to {@link #unsent}, and returns true, if the session created a mass cancel after {@code command}. */
     private boolean withdrawIfOvertaken(PendingCommand command) {
         Session session = command.getSession();
@@ -413,9 +368,12 @@ final class CommandQueue {
 
     private void answerMassCancel(Session session, long requestId, PendingCommand.MassCancelProgress massCancel) {
         session.getMassCancels().recordFinalAnswer(requestId);
-        if (massCancel.effectiveShardCount > 0 || massCancel.mayBeResend) {
+        boolean repeated = massCancel.effectiveShardCount == 0;
+        if (!repeated || massCancel.mayBeResend) {
             FrameWriter output = session.getOutput();
-            output.endFrame(output.beginFrame(new MassCancelAcceptedEncoder()).requestId(requestId));
+            output.endFrame(output.beginFrame(new MassCancelAcceptedEncoder())
+                    .requestId(requestId)
+                    .repeated(Protocol.encodeBoolean(repeated)));
         } else {
             context.rejectRequest(session, requestId, MASS_CANCEL_ID_REUSED);
         }
@@ -444,8 +402,7 @@ final class CommandQueue {
     private static String describeShardRefusal(Reason reason) {
         return switch (reason) {
             case OUTCOME_UNKNOWN -> "requestId is older than the requests that the shard remembers; query its status";
-            case REQUEST_ID_REUSED ->
-                "requestId was already used on this instrument, with other arguments or by another process";
+            case REQUEST_ID_REUSED -> "requestId was already used on this instrument, with other arguments";
             case OVERLOADED -> "the shard is at its capacity and takes only cancels";
             case DISK_FULL -> "the disk of the shard's leader is nearly full, and it takes only cancels";
             case CLOCK_UNSYNCHRONIZED -> "the clock of the shard's leader failed its check, and it takes only cancels";

@@ -25,7 +25,6 @@ import dev.mulberry.protocol.LogonDecoder;
 import dev.mulberry.protocol.LogoutDecoder;
 import dev.mulberry.protocol.MalformedFrameException;
 import dev.mulberry.protocol.MassCancelDecoder;
-import dev.mulberry.protocol.NewRequestIdDecoder;
 import dev.mulberry.protocol.OperatorRequestDecoder;
 import dev.mulberry.protocol.OrderDecoder;
 import dev.mulberry.protocol.PendingSitesQueryDecoder;
@@ -244,7 +243,6 @@ public final class GatewayLoop implements ClientAcceptor {
                 case LogonDecoder.TEMPLATE_ID -> session.logOut(Reason.PROTOCOL_VIOLATION, "the session is logged on");
                 case ShardLeadersQueryDecoder.TEMPLATE_ID -> queries.onShardLeadersQuery(session, frame);
                 case InstrumentQueryDecoder.TEMPLATE_ID -> queries.onInstrumentQuery(session, frame);
-                case NewRequestIdDecoder.TEMPLATE_ID -> requests.onNewRequestId(session, frame);
                 case RequestIdQueryDecoder.TEMPLATE_ID -> queries.onRequestIdQuery(session, frame);
                 case RequestStatusQueryDecoder.TEMPLATE_ID -> queries.onRequestStatusQuery(session, frame);
                 case BookQueryDecoder.TEMPLATE_ID -> queries.onBookQuery(session, frame);

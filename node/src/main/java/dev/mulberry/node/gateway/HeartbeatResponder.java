@@ -59,7 +59,7 @@ final class HeartbeatResponder {
     void onPeerMessage() {
         lastPeerMessageNanos = context.getNowNanos();
         if (!withheldSequences.isEmpty()) {
-            withheldSequences.forEach(HeartbeatResponder::sendEcho);
+            withheldSequences.forEach(this::sendEcho);
             withheldSequences.clear();
             delayedEchoes.clear();
         }
@@ -90,8 +90,10 @@ final class HeartbeatResponder {
                 && !channels.stream().allMatch(ShardChannel::isLedLocally);
     }
 
-    private static void sendEcho(Session session, long sequence) {
+    private void sendEcho(Session session, long sequence) {
         FrameWriter output = session.getOutput();
-        output.endFrame(output.beginFrame(new HeartbeatEncoder()).sequence(sequence));
+        output.endFrame(output.beginFrame(new HeartbeatEncoder())
+                .sequence(sequence)
+                .referenceTimestamp(context.getNode().getClockGuard().readReferenceNanos()));
     }
 }

@@ -11,7 +11,7 @@ final class PendingCommand {
     static final long UNKNOWN_POSITION = -1;
     static final long NO_TARGET = 0;
 
-    private static final int MAX_COMMAND_BYTES = 72;
+    private static final int MAX_COMMAND_BYTES = 80;
 
     /** Counts the commands of one mass cancel, its withdrawals included, that shards have yet to apply. */
     static final class MassCancelProgress {
@@ -46,9 +46,6 @@ final class PendingCommand {
     int instrumentId;
     boolean cancel;
 
-    /** Whether the client sent {@code NewRequestId} for it, and awaits {@code RequestStarted}. */
-    boolean hasNewId;
-
     /** The target of a cancel that is accepted once it is applied, or {@link #NO_TARGET}. */
     long cancelTargetId;
 
@@ -60,9 +57,6 @@ final class PendingCommand {
 
     /** Whether a withdrawal was queued while it was held. */
     boolean withdrawnWhileHeld;
-
-    /** The age with which the repeat of a mass cancel arrived, or 0. */
-    long ageMillis;
 
     /** The one request that this part of a mass cancel ends, or {@link #NO_TARGET}. */
     long withdrawnRequestId;

@@ -6,12 +6,13 @@ import dev.mulberry.engine.CommandWriter;
 import dev.mulberry.node.feed.Cursor;
 import dev.mulberry.node.reference.Account;
 import dev.mulberry.protocol.AmendDecoder;
+import dev.mulberry.protocol.BooleanType;
 import dev.mulberry.protocol.CancelDecoder;
+import dev.mulberry.protocol.EarlierCopy;
 import dev.mulberry.protocol.Frame;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.MassCancelDecoder;
-import dev.mulberry.protocol.NewRequestIdDecoder;
 import dev.mulberry.protocol.OrderDecoder;
 import dev.mulberry.protocol.PostDecoder;
 import dev.mulberry.protocol.Protocol;
@@ -29,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class RequestHandler {
     private static final int UNKNOWN_SHARD = -1;
 
-    /** From this schema version, a client gives each resent mass cancel an {@code ageMillis} other than 0. */
-    private static final int MARKED_RESEND_SCHEMA_VERSION = 4;
-
     private static final Rejection NOT_SUBSCRIBED =
             new Rejection(Reason.PROTOCOL_VIOLATION, "SubscribeReports must precede the first request");
     private static final Rejection SHARD_NOT_SELECTED =
@@ -47,7 +45,6 @@ final class RequestHandler {
     private static final Rejection RATE_LIMIT =
             new Rejection(Reason.RATE_LIMIT, "the account has exceeded its limit of requests per second");
 
-    private final NewRequestIdDecoder newRequestId = new NewRequestIdDecoder();
     private final PostDecoder post = new PostDecoder();
     private final AmendDecoder amend = new AmendDecoder();
     private final OrderDecoder order = new OrderDecoder();
@@ -69,19 +66,15 @@ final class RequestHandler {
         requestCounter = context.getCounter("gateway_requests");
     }
 
-    void onNewRequestId(Session session, Frame frame) {
-        session.setNewRequestId(frame.decode(newRequestId).requestId());
-    }
-
     void onPost(Session session, Frame frame) {
         frame.decode(post);
         int shardId = findShard(post.instrumentId());
-        if (shedRequest(session, post.requestId(), shardId, /* isPost= */ true)) {
+        if (shedRequest(session, post.requestId(), post.senderTag(), shardId, /* isPost= */ true)) {
             session.getMassCancels().recordRefusal(post.requestId(), post.instrumentId());
             return;
         }
         cursor.setAll(post.cursor(0), post.cursor(1), post.cursor(2));
-        if (validateRequest(session, post.requestId(), RequestValidator.checkPost(session.getAccount(), post))) {
+        if (validateArguments(session, post.requestId(), RequestValidator.checkPost(session.getAccount(), post))) {
             int length = commands.writePost(
                     session.getAccount().id(),
                     post.requestId(),
@@ -93,22 +86,23 @@ final class RequestHandler {
                     post.suspendAfterSilenceMillis());
             commands.setReplacedRequestId(
                     frame.hasFieldsUpTo(PostDecoder.senderTagEncodingOffset()) ? post.replacedRequestId() : 0);
-            checkRulesAndRoute(
-                    shardId,
-                    createCommand(session, post.requestId(), post.instrumentId(), length, false),
-                    post.price(),
-                    post.quantity());
+            Rejection ruleRejection =
+                    checkRules(session, post.instrumentId(), post.price(), post.quantity(), post.resend());
+            commands.setSenderFields(post.senderTag(), post.expiryTimestamp());
+            PendingCommand command = createCommand(session, post.requestId(), post.instrumentId(), length, false);
+            command.ruleRejection = ruleRejection;
+            routeCommand(shardId, command, post.senderTag());
         }
     }
 
     void onAmend(Session session, Frame frame) {
         frame.decode(amend);
         int shardId = findShard(amend.instrumentId());
-        if (shedRequest(session, amend.requestId(), shardId, /* isPost= */ false)) {
+        if (shedRequest(session, amend.requestId(), amend.senderTag(), shardId, /* isPost= */ false)) {
             return;
         }
         cursor.setAll(amend.cursor(0), amend.cursor(1), amend.cursor(2));
-        if (validateRequest(session, amend.requestId(), RequestValidator.checkAmend(session.getAccount(), amend))) {
+        if (validateArguments(session, amend.requestId(), RequestValidator.checkAmend(session.getAccount(), amend))) {
             int length = commands.writeAmend(
                     session.getAccount().id(),
                     amend.requestId(),
@@ -116,23 +110,24 @@ final class RequestHandler {
                     amend.targetRequestId(),
                     amend.price(),
                     amend.quantity());
-            checkRulesAndRoute(
-                    shardId,
-                    createCommand(session, amend.requestId(), amend.instrumentId(), length, false),
-                    amend.price(),
-                    amend.quantity());
+            Rejection ruleRejection =
+                    checkRules(session, amend.instrumentId(), amend.price(), amend.quantity(), amend.resend());
+            commands.setSenderFields(amend.senderTag(), amend.expiryTimestamp());
+            PendingCommand command = createCommand(session, amend.requestId(), amend.instrumentId(), length, false);
+            command.ruleRejection = ruleRejection;
+            routeCommand(shardId, command, amend.senderTag());
         }
     }
 
     void onOrder(Session session, Frame frame) {
         frame.decode(order);
         int shardId = findShard(order.instrumentId());
-        if (shedRequest(session, order.requestId(), shardId, /* isPost= */ false)) {
+        if (shedRequest(session, order.requestId(), order.senderTag(), shardId, /* isPost= */ false)) {
             session.getMassCancels().recordRefusal(order.requestId(), order.instrumentId());
             return;
         }
         cursor.setAll(order.cursor(0), order.cursor(1), order.cursor(2));
-        if (validateRequest(session, order.requestId(), RequestValidator.checkOrder(session.getAccount(), order))) {
+        if (validateArguments(session, order.requestId(), RequestValidator.checkOrder(session.getAccount(), order))) {
             int length = commands.writeOrder(
                     session.getAccount().id(),
                     order.requestId(),
@@ -146,11 +141,12 @@ final class RequestHandler {
                     RequestValidator.getPriceProtectionBps(order));
             commands.setReplacedTimestamp(
                     frame.hasFieldsUpTo(OrderDecoder.senderTagEncodingOffset()) ? order.replacedTimestamp() : 0);
-            checkRulesAndRoute(
-                    shardId,
-                    createCommand(session, order.requestId(), order.instrumentId(), length, false),
-                    order.price(),
-                    order.quantity());
+            Rejection ruleRejection =
+                    checkRules(session, order.instrumentId(), order.price(), order.quantity(), order.resend());
+            commands.setSenderFields(order.senderTag(), order.expiryTimestamp());
+            PendingCommand command = createCommand(session, order.requestId(), order.instrumentId(), length, false);
+            command.ruleRejection = ruleRejection;
+            routeCommand(shardId, command, order.senderTag());
         }
     }
 
@@ -170,7 +166,7 @@ final class RequestHandler {
             // so.
             boolean isAcceptedOnceApplied = targetRequestId < command.requestId || !session.hasShard(shardId);
             command.cancelTargetId = isAcceptedOnceApplied ? targetRequestId : PendingCommand.NO_TARGET;
-            routeCommand(shardId, command);
+            routeCommand(shardId, command, Protocol.NO_SENDER_TAG);
         }
     }
 
@@ -185,10 +181,7 @@ final class RequestHandler {
         SessionMassCancels massCancels = session.getMassCancels();
         int shardCount = instrumentId == Protocol.ALL_INSTRUMENTS ? channels.size() : 1;
         long ageMillis = massCancel.ageMillis() == MassCancelDecoder.ageMillisNullValue() ? 0 : massCancel.ageMillis();
-        boolean isFirstCopy = ageMillis == 0 && massCancel.actingVersion() >= MARKED_RESEND_SCHEMA_VERSION;
-        boolean afterReconnection = massCancels.isAfterReconnection(session.getLastReceiveNanos());
-        PendingCommand.MassCancelProgress progress =
-                massCancels.startCopy(requestId, shardCount, ageMillis != 0 || (afterReconnection && !isFirstCopy));
+        PendingCommand.MassCancelProgress progress = massCancels.startCopy(requestId, shardCount, ageMillis != 0);
         if (progress.refused) {
             context.rejectRequest(session, requestId, WITHDRAWAL_REFUSED);
         }
@@ -201,17 +194,17 @@ final class RequestHandler {
                 session.getAccount().id(),
                 requestId,
                 instrumentId,
-                afterReconnection,
-                isFirstCopy ? CommandWriter.AGE_OF_FIRST_COPY : ageMillis);
+                /* afterReconnection= */ false,
+                ageMillis == 0 ? CommandWriter.AGE_OF_FIRST_COPY : Math.max(0, ageMillis),
+                massCancel.senderId());
         context.spendRows((long) SessionInput.ROWS_PER_MESSAGE * shardCount);
         for (int shardId = 0; shardId < shardCount; shardId++) {
             PendingCommand command = createCommand(session, requestId, instrumentId, length, true);
             command.massCancel = progress;
-            command.ageMillis = Math.max(0, ageMillis);
             if (instrumentId == Protocol.ALL_INSTRUMENTS) {
                 channels.get(shardId).submitCommand(command);
             } else {
-                routeCommand(findShard(command.instrumentId), command);
+                routeCommand(findShard(command.instrumentId), command, Protocol.NO_SENDER_TAG);
             }
         }
     }
@@ -252,7 +245,7 @@ final class RequestHandler {
      * Refuses a request for overload, and returns whether it did. This comes before validation and encoding, because at three
      * times its capacity a loop refuses two requests for each that it serves.
      */
-    private boolean shedRequest(Session session, long requestId, int shardId, boolean isPost) {
+    private boolean shedRequest(Session session, long requestId, int senderTag, int shardId, boolean isPost) {
         boolean backlogged = !isPost && session.isInputBacklogged();
         if (shardId == UNKNOWN_SHARD
                 || (!backlogged && channels.get(shardId).admitsRequest(session.getUsage(), isPost))) {
@@ -263,7 +256,7 @@ final class RequestHandler {
                 .refuseRequest(
                         session,
                         requestId,
-                        session.takeNewRequestId() == requestId,
+                        senderTag != Protocol.NO_SENDER_TAG,
                         backlogged ? INPUT_BACKLOG : AdmissionControl.OVERLOADED);
         return true;
     }
@@ -282,13 +275,30 @@ final class RequestHandler {
         return rejection == null;
     }
 
-    private void checkRulesAndRoute(int shardId, PendingCommand command, long price, long quantity) {
-        command.hasNewId = command.getSession().takeNewRequestId() == command.requestId;
-        command.ruleRejection = selectFirst(
-                RequestValidator.checkQuantityLimit(command.getSession().getAccount(), quantity),
-                InstrumentValidator.checkTerms(
-                        context.getNode().getReferenceData(), command.instrumentId, price, quantity));
-        routeCommand(shardId, command);
+    /** Like {@link #validateRequest}, for a rejection that depends only on the request and the account's role. */
+    private boolean validateArguments(Session session, long requestId, @Nullable Rejection rejection) {
+        if (rejection == null || session.isOperator() || !session.isSubscribed()) {
+            return validateRequest(session, requestId, rejection);
+        }
+        requestCounter.increment();
+        context.rejectRequest(session, requestId, rejection, EarlierCopy.INVALID);
+        return false;
+    }
+
+    /**
+     * Returns the refusal of the command that was just written, if it breaks an operator's rule. An earlier copy of a
+     * resend may have passed older rules and still be in transit, so its command gets a logged rejection instead.
+     */
+    private @Nullable Rejection checkRules(
+            Session session, int instrumentId, long price, long quantity, BooleanType resend) {
+        Rejection rejection = selectFirst(
+                RequestValidator.checkQuantityLimit(session.getAccount(), quantity),
+                InstrumentValidator.checkTerms(context.getNode().getReferenceData(), instrumentId, price, quantity));
+        if (rejection == null || resend != BooleanType.TRUE) {
+            return rejection;
+        }
+        commands.setRejectionReason(rejection.getReason());
+        return null;
     }
 
     private PendingCommand createCommand(
@@ -303,7 +313,7 @@ final class RequestHandler {
         return command;
     }
 
-    private void routeCommand(int shardId, PendingCommand command) {
+    private void routeCommand(int shardId, PendingCommand command, int senderTag) {
         if (shardId == UNKNOWN_SHARD) {
             context.rejectCommand(command, Rejection.ofUnknownInstrument(command.instrumentId));
             return;
@@ -312,7 +322,9 @@ final class RequestHandler {
         if (rejection == null) {
             channels.get(shardId).submitCommand(command);
         } else {
-            channels.get(shardId).refuseRequest(command.getSession(), command.requestId, command.hasNewId, rejection);
+            channels.get(shardId)
+                    .refuseRequest(
+                            command.getSession(), command.requestId, senderTag != Protocol.NO_SENDER_TAG, rejection);
             if (command.withdrawable) {
                 command.getSession().getMassCancels().recordRefusal(command.requestId, command.instrumentId);
             }

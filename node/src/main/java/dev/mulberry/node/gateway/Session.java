@@ -84,7 +84,6 @@ final class Session {
     private int reportAccountId;
     private int disconnectTimeoutMillis;
     private int pendingCommandCount;
-    private long newRequestId;
     private long positionsDeadlineNanos = Loop.NO_DEADLINE;
 
     Session(GatewayContext context, ClientConnection connection) {
@@ -242,17 +241,6 @@ final class Session {
 
     int getDisconnectTimeoutMillis() {
         return disconnectTimeoutMillis;
-    }
-
-    void setNewRequestId(long requestId) {
-        newRequestId = requestId;
-    }
-
-    /** Returns the id that {@code NewRequestId} has announced since the previous call, or 0. */
-    long takeNewRequestId() {
-        long requestId = newRequestId;
-        newRequestId = 0;
-        return requestId;
     }
 
     SessionMassCancels getMassCancels() {

@@ -4,7 +4,6 @@ import dev.mulberry.node.gateway.PendingCommand.MassCancelProgress;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.RequestIdOrder;
 import java.util.LinkedHashMap;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Finds the requests that a connection's mass cancels overtake. A shard's mass cancel covers only what has reached it, so each
@@ -15,9 +14,6 @@ final class SessionMassCancels {
 
     private static final int MAX_SCOPE_COUNT = 1024;
     private static final int MAX_REFUSAL_COUNT = 256;
-
-    /** The client library's default request timeout. */
-    private static final long RECONNECTION_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     /** Receives the name of a request. */
     @FunctionalInterface
@@ -34,22 +30,12 @@ final class SessionMassCancels {
     private final LinkedHashMap<Long, MassCancelProgress> preparedById = new LinkedHashMap<>();
 
     private long highestMassCancelId;
-    private long reconnectionEndNanos = Long.MIN_VALUE;
 
     /** A ring of the latest refused requests, allocated at the first refusal. A request id of 0 marks a free slot. */
     private long[] refusedRequestIds = new long[0];
 
     private int[] refusedInstrumentIds = new int[0];
     private int nextRefusalIndex;
-
-    /** Notes that the connection continues the report stream of an earlier one. */
-    void recordReconnection(long nowNanos) {
-        reconnectionEndNanos = nowNanos + RECONNECTION_NANOS;
-    }
-
-    boolean isAfterReconnection(long nowNanos) {
-        return nowNanos < reconnectionEndNanos;
-    }
 
     /** Returns the progress of the next copy of {@code massCancelId}, whose withdrawals precede it. That copy counts as one command. */
     MassCancelProgress prepareCopy(long massCancelId) {

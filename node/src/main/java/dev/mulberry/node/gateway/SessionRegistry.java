@@ -12,6 +12,7 @@ import dev.mulberry.protocol.BooleanType;
 import dev.mulberry.protocol.Frame;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.LimitReportsDecoder;
+import dev.mulberry.protocol.LogonAcceptedDecoder;
 import dev.mulberry.protocol.LogonAcceptedEncoder;
 import dev.mulberry.protocol.LogonDecoder;
 import dev.mulberry.protocol.MalformedFrameException;
@@ -96,7 +97,7 @@ final class SessionRegistry {
         } else if (context.getNode().isDraining() && account.role() != AccountRole.OPERATOR) {
             session.logOut(Reason.SHUTTING_DOWN, DRAINING_DETAIL);
         } else if (!session.logOutIfDisabledOperator(account, referenceData)) {
-            acceptLogon(session, account, intervalMillis);
+            acceptLogon(session, account, intervalMillis, frame.getSchemaVersion());
         }
     }
 
@@ -177,7 +178,7 @@ final class SessionRegistry {
         return !context.getNode().isWarmingUp();
     }
 
-    private void acceptLogon(Session session, Account account, int heartbeatIntervalMillis) {
+    private void acceptLogon(Session session, Account account, int heartbeatIntervalMillis, int schemaVersion) {
         Rejection rejection =
                 context.getMemoryLimit(ClientResource.CONNECTIONS).acquireUnit(context.getUsage(account.id()));
         if (rejection != null) {
@@ -189,6 +190,10 @@ final class SessionRegistry {
         session.recordInput(context.getNowNanos());
         Topology topology = context.getNode().getTopology();
         FrameWriter output = session.getOutput();
+        // A client of schema version 4 that gets a slot waits for a message that no longer exists.
+        int requestIdSlot = schemaVersion < LogonAcceptedDecoder.referenceTimestampSinceVersion()
+                ? LogonAcceptedDecoder.requestIdSlotNullValue()
+                : context.getNode().assignRequestIdSlot(account.id());
         output.endFrame(output.beginFrame(new LogonAcceptedEncoder())
                 .protocolVersion(Protocol.VERSION)
                 .accountId(account.id())
@@ -196,7 +201,8 @@ final class SessionRegistry {
                 .nodeId(context.getNode().getNodeId())
                 .siteCount((short) topology.getSiteCount())
                 .shardCount((short) topology.getShardCount())
-                .requestIdSlot((short) context.getNode().assignRequestIdSlot(account.id()))
+                .requestIdSlot((short) requestIdSlot)
+                .referenceTimestamp(context.getNode().getClockGuard().readReferenceNanos())
                 .otherSites(context.getNode().getOtherSiteAddresses()));
     }
 
@@ -216,9 +222,6 @@ final class SessionRegistry {
             Cursor cursor = Cursor.of(entry::cursor);
             checkEntry(entry.shard(), 0, cursor.hasNegativePosition());
             cursorsByShard.put((int) entry.shard(), cursor);
-        }
-        if (!cursorsByShard.isEmpty()) {
-            session.getMassCancels().recordReconnection(context.getNowNanos());
         }
         Cursor[] unconfirmedByShard = new Cursor[channels.size()];
         Arrays.setAll(unconfirmedByShard, _ -> new Cursor());

@@ -8,7 +8,6 @@ import dev.mulberry.node.feed.codec.CancelDeferredDecoder;
 import dev.mulberry.node.feed.codec.ClosedLogDecoder;
 import dev.mulberry.node.feed.codec.CommandDuplicateDecoder;
 import dev.mulberry.node.feed.codec.CommandRefusedDecoder;
-import dev.mulberry.node.feed.codec.CommandStartedDecoder;
 import dev.mulberry.node.feed.codec.FeedBatchDecoder;
 import dev.mulberry.node.feed.codec.HighestRequestIdDecoder;
 import dev.mulberry.node.feed.codec.LiveEventDecoder;
@@ -48,7 +47,6 @@ final class ShardChannel {
     private final RequestBatchEncoder batchEncoder = new RequestBatchEncoder();
     private final LiveEventDecoder eventDecoder = new LiveEventDecoder();
     private final CommandRefusedDecoder refusedDecoder = new CommandRefusedDecoder();
-    private final CommandStartedDecoder startedDecoder = new CommandStartedDecoder();
     private final HighestRequestIdDecoder highestIdDecoder = new HighestRequestIdDecoder();
     private final ShardProgress progress;
     private final GatewayContext context;
@@ -111,7 +109,7 @@ final class ShardChannel {
     /**
      * Refuses a request, and states what the feed shows of an earlier copy.
      *
-     * @param hasNewId whether the client has announced that there is none
+     * @param hasNewId whether the request has a sender tag, whose client knows of all its copies
      */
     void refuseRequest(Session session, long requestId, boolean hasNewId, Rejection rejection) {
         if (hasNewId) {
@@ -197,7 +195,6 @@ final class ShardChannel {
             return;
         }
         if (++receivedSequence == 1) {
-            commands.reportRequeuedStarts();
             context.getSubscribedSessions().forEach(this::writePresence);
         }
         boolean hasResumed = reports.getReplays().isIdle();
@@ -289,8 +286,6 @@ final class ShardChannel {
                         reader.decode(refusedDecoder).commandNumber(),
                         Reason.get(refusedDecoder.reason()),
                         refusedDecoder.accountAtLimit() != 0);
-            case CommandStartedDecoder.TEMPLATE_ID ->
-                commands.onStarted(reader.decode(startedDecoder).commandNumber());
             case CommandDuplicateDecoder.TEMPLATE_ID -> {
                 CommandDuplicateDecoder duplicate = reader.decode(new CommandDuplicateDecoder());
                 commands.onDuplicate(duplicate.commandNumber(), duplicate.firstPosition(), duplicateListener);

@@ -2,6 +2,7 @@ package dev.mulberry.node.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.protocol.BooleanType;
 import dev.mulberry.protocol.MassCancelAcceptedDecoder;
 import dev.mulberry.protocol.MassCancelEncoder;
 import dev.mulberry.protocol.MessageHeaderEncoder;
@@ -9,11 +10,11 @@ import dev.mulberry.protocol.PostEncoder;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.Side;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What holds once a client has received MassCancelAccepted. */
 class MassCancelAcceptanceTest extends VenueFixture {
@@ -47,22 +48,16 @@ class MassCancelAcceptanceTest extends VenueFixture {
     }
 
     @Test
-    void repeatThatWaitsForALeaderSparesPostingsThatFollowItsFirstCopy() {
-        venue.runMillis(3000);
+    void repeatThatIsTheFirstCopyAtThisSiteEndsAllThatPrecedesIt() {
         dealer.post(3, 0, 30);
         venue.runMillis(30);
-        leader.committing = false;
         sender.sendMessage(
                 new MassCancelEncoder(),
                 request -> request.requestId(2).instrumentId(0).ageMillis(3000));
-        venue.runMillis(5000);
-        leader.committing = true;
-        leader.electLeader();
         venue.runMillis(200);
 
-        assertThat(leader.getEngine().getPostingQuotas(0, 0, 10))
-                .singleElement()
-                .matches(quota -> quota.requestId() == 3);
+        assertThat(listRepeatedFlags(sender)).containsExactly(BooleanType.FALSE);
+        assertThat(leader.getEngine().getPostingQuotas(0, 0, 10)).isEmpty();
     }
 
     @ParameterizedTest
@@ -74,7 +69,6 @@ class MassCancelAcceptanceTest extends VenueFixture {
     }
 
     @Test
-    @ExpectedToFail("A client of schema version 3 resends an unanswered mass cancel with the same bytes")
     void reusedIdOfAnEarlierSchemaIsRefusedJustAfterAReconnection() {
         cancelAllAndPost();
         FakeClient reconnected = reconnect(sender, "a2", "dealer-1");
@@ -101,14 +95,14 @@ class MassCancelAcceptanceTest extends VenueFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"3,0", "4,-1"})
-    void resendAfterAReconnectionIsAccepted(int schemaVersion, long ageMillis) {
+    @CsvSource({"3,-1", "4,-1", "5,-1", "5,1"})
+    void resendAfterAReconnectionIsAcceptedAsARepeat(int schemaVersion, long ageMillis) {
         sender.cancelAll(2);
         FakeClient reconnected = reconnect(sender, "a2", "dealer-1");
         venue.runMillis(100);
         sendMassCancel(reconnected, schemaVersion, ageMillis);
 
-        assertThat(hasAcceptance(reconnected)).isTrue();
+        assertThat(listRepeatedFlags(reconnected)).containsExactly(BooleanType.TRUE);
     }
 
     @Test
@@ -135,14 +129,27 @@ class MassCancelAcceptanceTest extends VenueFixture {
     }
 
     @Test
-    void firstCopyOfAnEarlierSchemaIsAcceptedAfterItsRelayedCopyWasImported() {
-        venue.connect("b1", "dealer-1").cancelAll(2);
+    void firstCopyIsAcceptedAfterItsRelayedCopyWasImported() {
+        sendWithSenderId(venue.connect("b1", "dealer-1"), 2);
         venue.runMillis(1000);
 
-        sendMassCancel(sender, /* schemaVersion= */ 3, /* ageMillis= */ 0);
+        sendWithSenderId(sender, 2);
 
         assertThat(sender.reasons).isEmpty();
-        assertThat(hasAcceptance(sender)).isTrue();
+        assertThat(listRepeatedFlags(sender)).containsExactly(BooleanType.FALSE);
+    }
+
+    @Test
+    void lowerIdOfTheSameSenderEndsNothing() {
+        sendWithSenderId(sender, 3);
+        sender.post(4, 0, 30);
+
+        sendWithSenderId(sender, 2);
+
+        assertThat(listRepeatedFlags(sender)).hasSize(2);
+        assertThat(leader.getEngine().getPostingQuotas(0, 0, 10))
+                .singleElement()
+                .matches(quota -> quota.requestId() == 4);
     }
 
     @Test
@@ -181,6 +188,17 @@ class MassCancelAcceptanceTest extends VenueFixture {
                     .version(schemaVersion);
         });
         venue.runMillis(100);
+    }
+
+    private void sendWithSenderId(FakeClient client, long requestId) {
+        client.sendMessage(
+                new MassCancelEncoder(),
+                request -> request.requestId(requestId).instrumentId(-1).senderId(77));
+        venue.runMillis(100);
+    }
+
+    private static List<BooleanType> listRepeatedFlags(FakeClient client) {
+        return client.mapMessages(new MassCancelAcceptedDecoder(), MassCancelAcceptedDecoder::repeated);
     }
 
     private void cancelAllAndPost() {

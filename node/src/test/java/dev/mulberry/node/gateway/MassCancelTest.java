@@ -6,10 +6,10 @@ import static dev.mulberry.protocol.ReportType.POSTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.engine.PostingQuota;
+import dev.mulberry.protocol.BooleanType;
 import dev.mulberry.protocol.MassCancelAcceptedDecoder;
 import dev.mulberry.protocol.MassCancelEncoder;
 import dev.mulberry.protocol.MessageHeaderEncoder;
-import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.WithdrawRequestEncoder;
 import java.util.Arrays;
@@ -99,8 +99,8 @@ class MassCancelTest extends VenueFixture {
         dealer.post(2, 0, 30);
         venue.runMillis(2000);
         dealer.outputFilter = frame -> {
-            UnsafeBuffer buffer = new UnsafeBuffer(Arrays.copyOf(frame, frame.length - Long.BYTES));
-            buffer.putInt(0, buffer.getInt(0) - Long.BYTES);
+            UnsafeBuffer buffer = new UnsafeBuffer(Arrays.copyOf(frame, frame.length - 2 * Long.BYTES));
+            buffer.putInt(0, buffer.getInt(0) - 2 * Long.BYTES);
             new MessageHeaderEncoder()
                     .wrap(buffer, Integer.BYTES)
                     .version(2)
@@ -115,7 +115,7 @@ class MassCancelTest extends VenueFixture {
     }
 
     @Test
-    void anEvictedIdIsRefusedAndNeverAccepted() {
+    void anEvictedIdRunsAgainUnlessItsCopyIsMarkedAsAccepted() {
         for (long requestId = 3; requestId < 33_000; requestId++) {
             long massCancelId = requestId;
             dealer.sendMessage(
@@ -126,11 +126,17 @@ class MassCancelTest extends VenueFixture {
         dealer.post(33_000, 0, 30);
         FakeClient second = venue.connect("a1", "dealer-1");
 
-        sendMassCancel(second, 3);
-
-        assertThat(second.reasons).containsOnly(Reason.REQUEST_ID_REUSED);
-        assertThat(second.getTemplateIds()).doesNotContain(MassCancelAcceptedDecoder.TEMPLATE_ID);
+        second.sendMessage(
+                new MassCancelEncoder(),
+                request -> request.requestId(3).instrumentId(-1).ageMillis(1));
+        venue.runMillis(100);
         assertThat(leader.getEngine().getPostingQuotas(0, 0, 10)).hasSize(1);
+
+        sendMassCancel(second, 4);
+
+        assertThat(second.mapMessages(new MassCancelAcceptedDecoder(), MassCancelAcceptedDecoder::repeated))
+                .containsExactly(BooleanType.TRUE, BooleanType.FALSE);
+        assertThat(leader.getEngine().getPostingQuotas(0, 0, 10)).isEmpty();
     }
 
     @Test

@@ -3,51 +3,44 @@ package dev.mulberry.client.session;
 import static dev.mulberry.protocol.Protocol.LENGTH_PREFIX_BYTES;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import dev.mulberry.protocol.ExecutionReportDecoder;
 import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.HeartbeatDecoder;
 import dev.mulberry.protocol.LogonAcceptedDecoder;
+import dev.mulberry.protocol.MassCancelAcceptedDecoder;
 import dev.mulberry.protocol.MessageHeaderDecoder;
 import dev.mulberry.protocol.MessageHeaderEncoder;
-import dev.mulberry.protocol.NewRequestIdDecoder;
-import dev.mulberry.protocol.RequestIdQueryDecoder;
-import dev.mulberry.protocol.RequestRejectedDecoder;
-import dev.mulberry.protocol.RequestStatusDecoder;
 import java.util.Map;
-import java.util.Set;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** The client protocol of a node of release 0.5.0. */
-final class SchemaVersion3 {
-    /** The messages of a client that such a node ignores. */
-    static final Set<Integer> UNKNOWN_TEMPLATE_IDS =
-            Set.of(NewRequestIdDecoder.TEMPLATE_ID, RequestIdQueryDecoder.TEMPLATE_ID);
-
+/** The messages of a node of an earlier release. */
+final class OlderSchema {
+    /** Those of release 0.6.0, for the messages that have grown since. */
     private static final Map<Integer, Integer> BLOCK_LENGTHS_BY_TEMPLATE_ID = Map.of(
-            LogonAcceptedDecoder.TEMPLATE_ID,
-            11,
-            RequestStatusDecoder.TEMPLATE_ID,
-            33,
-            RequestRejectedDecoder.TEMPLATE_ID,
-            9);
+            LogonAcceptedDecoder.TEMPLATE_ID, 12,
+            HeartbeatDecoder.TEMPLATE_ID, 8,
+            ExecutionReportDecoder.TEMPLATE_ID, 90,
+            MassCancelAcceptedDecoder.TEMPLATE_ID, 8);
 
     private static final int BLOCK_OFFSET = LENGTH_PREFIX_BYTES + MessageHeaderDecoder.ENCODED_LENGTH;
 
-    private SchemaVersion3() {}
+    private OlderSchema() {}
 
-    /** Returns {@code frames} with version 3 in their headers, and without the fields that were appended since. */
-    static FrameWriter convertFrames(FrameWriter frames) {
+    /** Returns {@code frames} with {@code version} in their headers, and without the fields of schema version 5. */
+    static FrameWriter convertFrames(FrameWriter frames, int version) {
         FrameWriter converted = new FrameWriter();
         DirectBuffer source = frames.getBuffer();
         for (int offset = 0; offset < frames.getLength(); ) {
             int frameLength = LENGTH_PREFIX_BYTES + source.getInt(offset, LITTLE_ENDIAN);
-            DirectBuffer frame = convertFrame(new UnsafeBuffer(source, offset, frameLength));
+            DirectBuffer frame = convertFrame(new UnsafeBuffer(source, offset, frameLength), version);
             converted.appendFrames(frame, 0, frame.capacity());
             offset += frameLength;
         }
         return converted;
     }
 
-    private static DirectBuffer convertFrame(DirectBuffer source) {
+    private static DirectBuffer convertFrame(DirectBuffer source, int version) {
         MessageHeaderDecoder header = new MessageHeaderDecoder().wrap(source, LENGTH_PREFIX_BYTES);
         int blockLength = BLOCK_LENGTHS_BY_TEMPLATE_ID.getOrDefault(header.templateId(), header.blockLength());
         int tailLength = source.capacity() - BLOCK_OFFSET - header.blockLength();
@@ -58,7 +51,7 @@ final class SchemaVersion3 {
         new MessageHeaderEncoder()
                 .wrap(frame, LENGTH_PREFIX_BYTES)
                 .blockLength(blockLength)
-                .version(3);
+                .version(version);
         return frame;
     }
 }

@@ -1,0 +1,199 @@
+package dev.mulberry.client.session;
+
+import dev.mulberry.client.model.MassCancel;
+import dev.mulberry.client.session.AcceptedMassCancels.Acceptance;
+import dev.mulberry.client.session.PendingRequest.IdSource;
+import dev.mulberry.protocol.ExecutionReportDecoder;
+import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.MassCancelEncoder;
+import dev.mulberry.protocol.Protocol;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Writes the copies of a session's mass cancels. Only the first copy that reaches a site has an effect there, so each
+ * copy is preceded by the names of the earlier requests that may arrive after that one.
+ */
+final class MassCancelSender {
+    /** The values of {@code MassCancel.ageMillis}. */
+    private static final long FIRST_COPY = 0;
+
+    private static final long RESEND = -1;
+    private static final long REPEAT_OF_ACCEPTED = 1;
+
+    /** What the copies of one mass cancel carry. */
+    static final class Copies {
+        final long senderId;
+
+        /** The last copy was not marked as a resend, so it is refused if a relayed copy overtakes it. */
+        private boolean sentAsFirstCopy;
+
+        /** A relayed copy may have overtaken a request that the last copy did not name. */
+        private boolean lacksNames;
+
+        Copies(long senderId) {
+            this.senderId = senderId;
+        }
+
+        boolean wasSentAsFirstCopy() {
+            return sentAsFirstCopy;
+        }
+
+        boolean lacksNames() {
+            return lacksNames;
+        }
+    }
+
+    private final AcceptedMassCancels accepted = new AcceptedMassCancels();
+    private final long senderId;
+    private final UncertainRequests uncertainRequests;
+
+    /** The requests that the application may have sent before. A resent mass cancel may have run between their copies. */
+    private final UncertainRequests resentRequests;
+
+    private final ResendDetector resendDetector;
+    private long highestMassCancelId;
+
+    MassCancelSender(
+            long senderId, UncertainRequests uncertainRequests, ResendDetector resendDetector, int maxRequestCount) {
+        this.senderId = senderId;
+        this.uncertainRequests = uncertainRequests;
+        this.resendDetector = resendDetector;
+        resentRequests = new UncertainRequests(maxRequestCount);
+    }
+
+    static Copies getCopies(PendingRequest massCancel) {
+        return Objects.requireNonNull(massCancel.massCancelCopies);
+    }
+
+    /** A shard ignores a sender's lower ids, so a mass cancel gets the sender id only if its id is the highest so far. */
+    long chooseSenderId(MassCancel massCancel) {
+        if (massCancel.requestId() <= highestMassCancelId) {
+            return findAcceptedSenderId(massCancel);
+        }
+        highestMassCancelId = massCancel.requestId();
+        return senderId;
+    }
+
+    long findAcceptedSenderId(MassCancel massCancel) {
+        return accepted.findAcceptance(massCancel).map(Acceptance::senderId).orElse(Protocol.NO_SENDER_ID);
+    }
+
+    /** Records a request that the application may have sent before. */
+    void addResentRequest(PendingRequest pending) {
+        resentRequests.addOvertakenRequest(pending.request);
+    }
+
+    /** Records the acceptance of a mass cancel in an earlier session, and returns its repeat. */
+    PendingRequest addEarlierAcceptance(MassCancel massCancel) {
+        highestMassCancelId = Math.max(highestMassCancelId, massCancel.requestId());
+        accepted.addMassCancel(massCancel, Protocol.NO_SENDER_ID);
+        return createRepeat(new Acceptance(massCancel, findAcceptedSenderId(massCancel)), IdSource.RESENT);
+    }
+
+    /** Records that any site has accepted {@code massCancel}. */
+    void addAcceptance(PendingRequest massCancel) {
+        accepted.addMassCancel((MassCancel) massCancel.request, getCopies(massCancel).senderId);
+    }
+
+    /** Records that the session's site has accepted {@code massCancel}, and so has applied its names. */
+    void onAccepted(PendingRequest massCancel) {
+        uncertainRequests.onMassCancelAccepted(massCancel.request);
+        resentRequests.onMassCancelAccepted(massCancel.request);
+    }
+
+    List<PendingRequest> createRepeats() {
+        return accepted.listAcceptances().stream()
+                .map(acceptance -> createRepeat(acceptance, IdSource.CHOSEN))
+                .toList();
+    }
+
+    /**
+     * Records that a copy of {@code massCancel} goes to another site. From there it can reach the session's site before
+     * the session's earlier requests do, and the session's own copy then ends those only by name.
+     */
+    void onRelayed(PendingRequest massCancel, List<PendingRequest> pendingRequests) {
+        boolean overtakesRequest = false;
+        for (PendingRequest pending : pendingRequests) {
+            Instrument instrument = pending.request.instrument();
+            if (pending.getId() < massCancel.getId()
+                    && pending.submissionNanos <= massCancel.submissionNanos
+                    && instrument != null
+                    && massCancel.request.coversInstrument(instrument.id())) {
+                overtakesRequest |= uncertainRequests.addOvertakenRequest(pending.request);
+            }
+        }
+        for (PendingRequest pending : pendingRequests) {
+            if (overtakesRequest && pending.request instanceof MassCancel) {
+                getCopies(pending).lacksNames = true;
+            }
+        }
+    }
+
+    /** Has the mass cancels of this relay session name, at all sites, what {@code source} may still start at its own. */
+    void addRemoteRequests(MassCancelSender source, List<PendingRequest> sourceRequests) {
+        uncertainRequests.addAll(source.uncertainRequests);
+        for (PendingRequest pending : sourceRequests) {
+            if (pending.idSource == IdSource.RESENT && pending.request instanceof MassCancel) {
+                uncertainRequests.addAll(source.resentRequests.selectEarlierRequests(pending.request));
+            }
+        }
+        sourceRequests.forEach(pending -> uncertainRequests.addRequest(pending.request));
+        uncertainRequests.onSiteChanged();
+    }
+
+    void onReport(ExecutionReportDecoder report) {
+        uncertainRequests.onReport(report);
+        resentRequests.onReport(report);
+    }
+
+    void onConnected(int site) {
+        uncertainRequests.onConnected(site);
+        resentRequests.onConnected(site);
+    }
+
+    void onSiteChanged() {
+        uncertainRequests.onSiteChanged();
+        resentRequests.onSiteChanged();
+    }
+
+    void writeNames(PendingRequest massCancel, FrameWriter writer) {
+        uncertainRequests.writeWithdrawals(massCancel.request, writer);
+    }
+
+    /** Writes a copy of {@code massCancel}, which overtakes {@code heldRequests}. */
+    void writeCopy(PendingRequest massCancel, List<PendingRequest> heldRequests, FrameWriter writer) {
+        heldRequests.forEach(held -> uncertainRequests.addRequest(held.request));
+        writeNames(massCancel, writer);
+        if (massCancel.idSource == IdSource.RESENT) {
+            resentRequests.selectEarlierRequests(massCancel.request).writeWithdrawals(massCancel.request, writer);
+        }
+        long ageMillis = chooseAgeMillis(massCancel);
+        Copies copies = getCopies(massCancel);
+        copies.sentAsFirstCopy = ageMillis == FIRST_COPY;
+        copies.lacksNames = false;
+        Instrument instrument = massCancel.request.instrument();
+        writer.endFrame(writer.beginFrame(new MassCancelEncoder())
+                .requestId(massCancel.getId())
+                .instrumentId(instrument == null ? Protocol.ALL_INSTRUMENTS : instrument.id())
+                .ageMillis(ageMillis)
+                .senderId(copies.senderId));
+    }
+
+    private long chooseAgeMillis(PendingRequest massCancel) {
+        if (massCancel.isRepeatOfAcceptedCancel()
+                || accepted.findAcceptance((MassCancel) massCancel.request).isPresent()) {
+            return REPEAT_OF_ACCEPTED;
+        }
+        return massCancel.mayBeResend() || resendDetector.mayHaveRun(massCancel.getId(), massCancel.submissionNanos)
+                ? RESEND
+                : FIRST_COPY;
+    }
+
+    private static PendingRequest createRepeat(Acceptance acceptance, IdSource idSource) {
+        PendingRequest repeat = PendingRequest.ofAcceptedCancel(acceptance.massCancel(), idSource);
+        repeat.massCancelCopies = new Copies(acceptance.senderId());
+        return repeat;
+    }
+}
