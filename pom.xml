@@ -247,6 +247,9 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED --enable-native-access=ALL-UNNAMED</argLine>
+          <environmentVariables>
+            <MULBERRY_RUNTIME_DIRECTORY>${project.build.directory}/runtime</MULBERRY_RUNTIME_DIRECTORY>
+          </environmentVariables>
           <systemPropertyVariables>
             <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
             <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>

@@ -34,6 +34,8 @@
       <choice name="rollbackPossible" description="In a request: an operator accepted the loss of a log">2</choice>
       <choice name="attested" description="In a request: an operator attested the sender's disk">3</choice>
       <choice name="witnessed" description="In a response: witnessedIndex and witnessedTerm are valid">4</choice>
+      <choice name="verified" description="In a response: the sender's disk is known to be no old copy">5</choice>
+      <choice name="blocked" description="In a request to a voter: the sender waits for an operator">6</choice>
     </set>
   </types>
 

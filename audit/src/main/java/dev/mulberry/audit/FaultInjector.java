@@ -8,7 +8,6 @@ import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.node.control.ClusterStatus;
 import dev.mulberry.node.control.ControlJson;
 import dev.mulberry.protocol.Protocol;
-import dev.mulberry.server.ServerProcess;
 import dev.mulberry.server.config.NodeAddresses;
 import dev.mulberry.server.config.NodeConfiguration;
 import dev.mulberry.server.monitoring.Readiness;
@@ -43,6 +42,7 @@ final class FaultInjector {
     private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration RULES_POLL_INTERVAL = Duration.ofMillis(250);
     private static final List<Long> CLOCK_OFFSETS_MILLIS = List.of(2000L, 2000L, -2000L, 800L, -800L, 3_600_000L);
+    private static final List<Kind> STOP_KINDS = List.of(Kind.KILL, Kind.REBOOT);
     private static final List<String> LINKS = List.of("a-b", "a-c", "b-c", "a>b", "b>c", "c>a");
 
     private interface FaultStep {
@@ -173,7 +173,7 @@ final class FaultInjector {
     void startReplacement(int site, int incarnation) throws IOException, InterruptedException {
         applyFault(Kind.HEAL, Protocol.formatSite(site));
         for (String node : listNodes(site)) {
-            new ServerProcess(cluster.getConfigurationFile(), node).bootstrapNode(incarnation);
+            cluster.bootstrapNode(node, incarnation);
         }
         startNodes(listNodes(site));
     }
@@ -189,7 +189,7 @@ final class FaultInjector {
                 sleepUpTo(5, random);
                 nodes.forEach(node -> applyFault(Kind.RESUME, node));
             }
-            case 2, 3 -> restartNodes(Kind.KILL, nodes, random);
+            case 2, 3 -> restartNodes(pickOne(STOP_KINDS, random), nodes, random);
             case 4 -> restartNodes(Kind.WIPE, nodes, random);
             case 5, 6 -> {
                 nodes.forEach(node -> applyFault(Kind.SAVE_DISK, node));
@@ -204,7 +204,7 @@ final class FaultInjector {
                 }
                 startNodes(nodes);
             }
-            default -> restartNodes(Kind.KILL, siteNodes, random);
+            default -> restartNodes(pickOne(STOP_KINDS, random), siteNodes, random);
         }
     }
 

@@ -18,8 +18,13 @@ import picocli.CommandLine.Parameters;
 /** Retires a lost site and admits its replacement. Each command is idempotent, so one that timed out can be repeated. */
 @Command(
         name = "site",
-        description = "Retire a lost site, join its replacement, or show where its logs were cut off.",
-        subcommands = {SiteCommand.RetireCommand.class, SiteCommand.JoinCommand.class, SiteCommand.CutoffsCommand.class
+        description =
+                "Attest a rebooted site, retire a lost one, join its replacement, or show where its logs were cut off.",
+        subcommands = {
+            SiteAttestCommand.class,
+            SiteCommand.RetireCommand.class,
+            SiteCommand.JoinCommand.class,
+            SiteCommand.CutoffsCommand.class
         })
 final class SiteCommand {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClockMonitorTest {
     private static final long[] SPREAD = {-300, 0, 300};
@@ -183,15 +182,18 @@ class ClockMonitorTest {
         assertThat(cluster.getFailingNodes()).containsExactly("b1", "b2", "b3");
     }
 
-    @Test
-    @ExpectedToFail("No clock of the site shows the suspension, and no message has arrived yet")
-    void siteThatResumesWithFrozenClocksStampsNothing() {
+    /** Until a message arrives, the site's state equals that of a site which was just cut off, and must stamp. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 250, 399, 499})
+    void siteThatResumesWithFrozenClocksStopsWithinOneProbeRoundAndStaysStopped(int probePhaseMillis) {
         startCluster(EXACT, EXACT, EXACT);
         cluster.advanceTime(Duration.ofMillis(1_100));
 
-        cluster.suspendSite('b', ofMinutes(1));
+        cluster.suspendSite('b', ofMinutes(1).plusMillis(probePhaseMillis));
+        cluster.advanceTime(Duration.ofMillis(570));
 
         assertThat(cluster.getFailingNodes()).containsExactly("b1", "b2", "b3");
+        assertFailingThroughout(ofSeconds(10), "b1", "b2", "b3");
     }
 
     /** The probes of this cluster equal those of (+300, -300), so neither pair may stamp without a third clock. */

@@ -13,6 +13,8 @@ import dev.mulberry.node.identity.PeerAdmission;
 import dev.mulberry.node.identity.SiteIdentity;
 import dev.mulberry.node.identity.SiteIdentityGuard;
 import dev.mulberry.node.placement.PlacementService;
+import dev.mulberry.node.recovery.AttestationAdvice;
+import dev.mulberry.node.recovery.ContinuityRecord;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.replica.ReplicaHost;
 import dev.mulberry.node.replica.ReplicaStatus;
@@ -40,6 +42,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 
@@ -61,7 +64,8 @@ public final class Node {
     private final RulesNegotiator rulesNegotiator;
     private final WriteAheadLog writeAheadLog;
 
-    public Node(NodeConfig config, FileSystem fileSystem, NodeRuntime runtime) throws IOException {
+    public Node(NodeConfig config, FileSystem fileSystem, ContinuityRecord continuity, NodeRuntime runtime)
+            throws IOException {
         this.runtime = runtime;
         int nodeId = config.nodeId();
         NodeSettings settings = config.settings();
@@ -74,7 +78,8 @@ public final class Node {
                 ReferenceData.createInitial(config.topology().getSiteCount(), config.operatorSecretHash()));
         identityGuard = new SiteIdentityGuard(context, fileSystem, controlContext.getTimeSource());
         storage = new ReplicaStorage(
-                config.topology().getReplicaCount() == 1 ? new UnreplicatedFileSystem(fileSystem) : fileSystem);
+                config.topology().getReplicaCount() == 1 ? new UnreplicatedFileSystem(fileSystem) : fileSystem,
+                continuity);
         controlLoop = new ControlLoop(context, controlContext, createReplicaHost(controlContext), statuses);
         controlLoop.addService(new TimeService(context, controlContext, runtime.getNtpSamples()));
         SiteReachMonitor siteReach = new SiteReachMonitor(context, controlContext);
@@ -90,6 +95,7 @@ public final class Node {
         controlLoop.addProblemSource(identityGuard::listProblems);
         controlLoop.addProblemSource(siteLinks::listProblems);
         controlLoop.addProblemSource(statuses::listProblems);
+        controlLoop.addProblemSource(() -> findAttestationAdvice().stream().toList());
         controlLoop.addProblemSource(diskSpace::listProblems);
         loopsByAddress.put(controlContext.getAddress(), controlLoop);
         for (int index = 0; index < settings.shardLoopCount(); index++) {
@@ -109,9 +115,14 @@ public final class Node {
      * lost disk, and the node waits to be rebuilt by its peers.
      */
     public static void bootstrap(
-            FileSystem fileSystem, int nodeId, SiteIdentity identity, Topology topology, NodeSettings settings)
+            FileSystem fileSystem,
+            ContinuityRecord continuity,
+            int nodeId,
+            SiteIdentity identity,
+            Topology topology,
+            NodeSettings settings)
             throws IOException {
-        ReplicaStorage.bootstrap(fileSystem, nodeId, identity, topology, settings.logBytes());
+        ReplicaStorage.bootstrap(fileSystem, continuity, nodeId, identity, topology, settings.logBytes());
         if (identity.incarnation() == 0) {
             // A replacement site learns the version from the others.
             RulesVersionFile.writeVersion(fileSystem, RulesVersionFile.BOOTSTRAPPED);
@@ -160,6 +171,15 @@ public final class Node {
 
     public SiteLinkTable getSiteLinks() {
         return siteLinks;
+    }
+
+    /** Returns what an operator must know, if a replica here waits for {@code site attest}. */
+    public Optional<String> findAttestationAdvice() {
+        return AttestationAdvice.describeWait(
+                context.getSite(),
+                statuses.getStatuses().stream()
+                        .filter(ReplicaStatus::isAwaitingAttestation)
+                        .count());
     }
 
     /** Returns whether every replica here has caught up, and every one that leads takes orders. */

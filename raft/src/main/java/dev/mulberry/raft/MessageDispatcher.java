@@ -175,6 +175,10 @@ final class MessageDispatcher {
         if (request.flags().rollbackPossible()) {
             state.recovery.setRollbackPossible(true);
         }
+        // No election will contact a voter with an empty log, which must also show that it waits.
+        if (request.flags().blocked() && state.getRole() instanceof Recovering recovering) {
+            recovering.onContact(senderId);
+        }
         state.outbox.sendRemovalIfRemoved(senderId);
         state.registration.onRecoveryRequest(senderId, request.flags().attested());
         WitnessRegistry.Bound bound = state.registry.claimRegistration(senderId, request.incarnation());
@@ -214,6 +218,7 @@ final class MessageDispatcher {
                     flags.recovered(),
                     flags.logLost(),
                     flags.rollbackPossible(),
+                    flags.verified(),
                     flags.witnessed() ? new EntryId(response.witnessedTerm(), response.witnessedIndex()) : null,
                     response.witnessId());
             survey.onAnswer(senderId, response.nonce(), answer);

@@ -114,12 +114,20 @@ final class Outbox {
                 new ShutdownEncoder().wrapAndApplyHeader(buffer, 0, header).limit());
     }
 
-    void sendRecoveryRequest(int nodeId, long nonce, boolean attested, boolean lossAccepted) {
+    void sendRecoveryRequest(int nodeId, long nonce) {
+        sendRecoveryRequest(nodeId, nonce, /* attested= */ false, /* lossAccepted= */ false, /* blocked= */ false);
+    }
+
+    void sendRecoveryRequest(int nodeId, long nonce, boolean attested, boolean lossAccepted, boolean blocked) {
         RecoveryRequestEncoder request = new RecoveryRequestEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .nonce(nonce)
                 .incarnation(state.recovery.getIncarnation());
-        request.flags().clear().attested(attested).rollbackPossible(lossAccepted);
+        request.flags()
+                .clear()
+                .attested(attested)
+                .rollbackPossible(lossAccepted)
+                .blocked(blocked);
         sendMessage(nodeId, request.limit());
     }
 
@@ -139,6 +147,7 @@ final class Outbox {
                 .recovered(recovery.isRecovered())
                 .witnessed(bound != null)
                 .logLost(recovery.isLogLost())
+                .verified(recovery.isDiskVerified())
                 .rollbackPossible(recovery.isRollbackPossible());
         byte[] prefix = state.persistent.describeDurablePrefix().toBytes();
         sendMessage(nodeId, response.putDurablePrefix(prefix, 0, prefix.length).limit());

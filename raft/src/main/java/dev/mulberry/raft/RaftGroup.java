@@ -236,6 +236,11 @@ public final class RaftGroup {
         return state.recovery.isRecovered();
     }
 
+    /** Returns the voter without which this replica joins no quorum, or {@link #NO_NODE}. */
+    public int getWitnessId() {
+        return state.registration.getWitnessId();
+    }
+
     public boolean isMember() {
         return getConfiguration().isMember(state.nodeId);
     }

@@ -24,6 +24,15 @@ public interface RaftHost {
      */
     long persist(DirectBuffer record, int offset, int length);
 
+    /**
+     * Returns the last value of {@link #setDiskVerified}, also of an earlier process, but false unless the host can
+     * prove that the log has lost no durable record since. The voters of a new group start with true.
+     */
+    boolean isDiskVerified();
+
+    /** Reports that this replica has recovered or was attested (true), or that it has dropped its log (false). */
+    void setDiskVerified(boolean isVerified);
+
     /** Returns every node that could hold a replica of the group. */
     List<Integer> getNodeIds();
 

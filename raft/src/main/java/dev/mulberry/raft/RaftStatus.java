@@ -44,6 +44,8 @@ public record RaftStatus(
         RECOVERY_ANSWERS,
         /** A majority of the voters lost their logs. Only an attestation, which accepts the loss, ends the wait. */
         ATTESTATION,
+        /** A majority of the voters has logs, but too few are known to be no old copies. Attest the current disks. */
+        VERIFICATION,
         /** Its log is behind the position that it may have acknowledged before the restart. */
         CATCH_UP,
         /** It is behind the leader's retained log, and its host is fetching a snapshot. */
@@ -53,6 +55,10 @@ public record RaftStatus(
         /** No leader is known. */
         ELECTION,
         /** It was elected, and has not yet committed and applied its whole log. */
-        LOG_REPLAY
+        LOG_REPLAY;
+
+        public boolean isEndedByAttestation() {
+            return this == RECOVERY_ANSWERS || this == ATTESTATION || this == VERIFICATION;
+        }
     }
 }

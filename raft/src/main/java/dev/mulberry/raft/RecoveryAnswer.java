@@ -15,5 +15,6 @@ record RecoveryAnswer(
         boolean recovered,
         boolean logLost,
         boolean rollbackPossible,
+        boolean verified,
         @Nullable EntryId witnessedPosition,
         int witnessId) {}

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * persisted, until the replica has recovered, because a log that is partly restored looks intact.
  */
 final class RecoveryState {
+    private final RaftHost host;
     private final RaftLog log;
     private final PersistentState persistent;
     private final long incarnation;
@@ -16,10 +17,12 @@ final class RecoveryState {
     private @Nullable EntryId floor;
     private boolean surveyedAsVoter;
     private boolean recovered;
+    private boolean attested;
     private boolean logLost;
     private boolean rollbackPossible = true;
 
-    RecoveryState(RaftLog log, PersistentState persistent, long incarnation) {
+    RecoveryState(RaftHost host, RaftLog log, PersistentState persistent, long incarnation) {
+        this.host = host;
         this.log = log;
         this.persistent = persistent;
         this.incarnation = incarnation;
@@ -46,6 +49,8 @@ final class RecoveryState {
         floor = null;
         surveyedAsVoter = false;
         recovered = false;
+        attested = false;
+        host.setDiskVerified(false);
         rollbackPossible = true;
     }
 
@@ -56,8 +61,22 @@ final class RecoveryState {
     boolean isRecovered() {
         if (!recovered && floor != null && persistent.isHardStateDurable()) {
             recovered = !persistent.isLogLost() && isFloorDurable();
+            if (recovered) {
+                host.setDiskVerified(true);
+            }
         }
         return recovered;
+    }
+
+    /** An attestation that accepts the loss of the log covers only this incarnation. */
+    void markAttested() {
+        attested = true;
+        host.setDiskVerified(true);
+    }
+
+    /** Returns whether the log is known, or attested, to hold every entry that this replica has acknowledged. */
+    boolean isDiskVerified() {
+        return isRecovered() || attested || (host.isDiskVerified() && !isLogLost());
     }
 
     private boolean isFloorDurable() {

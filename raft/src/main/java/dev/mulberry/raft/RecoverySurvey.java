@@ -13,22 +13,20 @@ import java.util.Set;
  * old copy, so it runs a survey after every start, before it votes or acknowledges.
  *
  * <p>The survey runs in rounds, each with a fresh nonce, among the voters of the most up-to-date log that it has heard
- * of. A round is conclusive in either of two cases, both of which reach an intact member of every earlier quorum as
- * long as only a minority of the disks is rolled back at one time:
+ * of. A round is conclusive in either of two cases, both of which reach an intact member of every earlier quorum:
  *
  * <ul>
  *   <li>A majority of the voters, not counting this one, answers and has itself recovered.
- *   <li>Every other voter answers, recovered or not, from the same incarnation as in the previous round. That proves
- *       an instant at which all of those incarnations existed. Without it, each answer could come from a different
- *       moment at which its sender was the one that was rolled back.
+ *   <li>Every other voter answers, recovered or not, and a majority of the voters has a
+ *       {@linkplain RaftHost#isDiskVerified verified disk}. Each answer must come from the same incarnation as in the
+ *       previous round, which proves an instant at which all of those incarnations existed.
  * </ul>
  *
  * <p>Failing both, the answer of this replica's witness suffices among three or four voters, and so do those of two
  * voters of four that are each other's witness. See {@link WitnessRegistration}.
  *
- * <p>An old disk may name only voters that have since been replaced. So without a recovered majority, the survey also asks the
- * nodes that it takes for non-voters. The second case waits for their answers: without limit while no voter has recovered and the silent ones could be a
- * majority of a later configuration, and otherwise for a limited time.
+ * <p>An old disk may name only voters that have since been replaced. So a survey that lasts also asks the nodes that it
+ * takes for non-voters, but it never waits for them.
  *
  * <p>The replica then treats the highest term as voted in, and the most up-to-date position as its floor.
  *
@@ -41,16 +39,12 @@ final class RecoverySurvey {
     /** An attested replica waits this many election timeouts, so that it hears every voter that is merely slow. */
     private static final int ATTESTATION_TIMEOUT_COUNT = 4;
 
-    /** The time, in election timeouts, for which a non-voter that is down delays a group whose voters have all restarted. */
-    private static final int NON_VOTER_TIMEOUT_COUNT = 4;
-
     private final ReplicaState state;
 
     /** The answers of all voters are preferred until then, because they give the lowest floor. */
     private final long witnessDeadlineNanos;
 
     private final Set<Integer> askedNodeIds = new HashSet<>();
-    private final Set<Integer> heardNodeIds = new HashSet<>();
     private Map<Integer, RecoveryAnswer> answers = new HashMap<>();
     private Map<Integer, RecoveryAnswer> previousAnswers = Map.of();
     private SnapshotMetadata newestPrefix;
@@ -58,9 +52,8 @@ final class RecoverySurvey {
     private long resendDeadlineNanos;
     private int resendCount;
     private long attestationDeadlineNanos = RaftGroup.NO_DEADLINE;
-    private long nonVoterDeadlineNanos = RaftGroup.NO_DEADLINE;
     private boolean asksNonVoters = true;
-    private boolean majorityLost;
+    private WaitReason waitReason = WaitReason.RECOVERY_ANSWERS;
     private boolean complete;
 
     RecoverySurvey(ReplicaState state) {
@@ -89,15 +82,10 @@ final class RecoverySurvey {
     }
 
     WaitReason getWaitReason() {
-        return majorityLost ? WaitReason.ATTESTATION : WaitReason.RECOVERY_ANSWERS;
+        return waitReason;
     }
 
     List<Integer> getAwaitedNodeIds() {
-        List<Integer> voterIds = getAwaitedVoters();
-        return voterIds.isEmpty() && couldMissLaterConfiguration() ? getSilentNonVoters() : voterIds;
-    }
-
-    private List<Integer> getAwaitedVoters() {
         return getOtherVoters().stream()
                 .filter(nodeId -> !answers.containsKey(nodeId))
                 .toList();
@@ -106,6 +94,7 @@ final class RecoverySurvey {
     /** Starts a round that is conclusive after a timeout, whoever has answered it. */
     void attestDisk() {
         if (!isAttested()) {
+            state.recovery.markAttested();
             attestationDeadlineNanos =
                     state.nowNanos + ATTESTATION_TIMEOUT_COUNT * state.settings.electionTimeoutNanos();
             startRound();
@@ -124,7 +113,6 @@ final class RecoverySurvey {
             return;
         }
         answers.put(senderId, answer);
-        heardNodeIds.add(senderId);
         if (!newestPrefix.getPosition().isAtLeast(answer.durablePrefix().getPosition())) {
             newestPrefix = answer.durablePrefix();
             getOtherVoters().forEach(this::onContact);
@@ -138,14 +126,11 @@ final class RecoverySurvey {
         } else if (!tryCompleteFromWitness() && state.nowNanos >= resendDeadlineNanos) {
             resendDeadlineNanos = state.getNextHeartbeatNanos();
             boolean refreshDue = ++resendCount % RESENDS_PER_REFRESH == 0;
-            (refreshDue ? getOtherVoters() : getAwaitedVoters()).forEach(this::sendRequest);
+            (refreshDue ? getOtherVoters() : getAwaitedNodeIds()).forEach(this::sendRequest);
             if (refreshDue) {
                 askedNodeIds.retainAll(getOtherVoters());
                 restartIfRemovalIsLost();
                 askNonVoters();
-                if (state.nowNanos >= nonVoterDeadlineNanos) {
-                    evaluateRound();
-                }
             }
         }
         return complete ? state.nowNanos : resendDeadlineNanos;
@@ -158,7 +143,7 @@ final class RecoverySurvey {
     private void restartIfRemovalIsLost() {
         SnapshotMetadata ownPrefix = state.persistent.describeDurablePrefix();
         if (!isVoter()
-                && getAwaitedVoters().isEmpty()
+                && getAwaitedNodeIds().isEmpty()
                 && !getHighestPosition(ownPrefix.getPosition()).isAtLeast(newestPrefix.getPosition())) {
             newestPrefix = ownPrefix;
             // A learner may hold the same removal.
@@ -178,6 +163,7 @@ final class RecoverySurvey {
     private void startRound() {
         previousAnswers = answers;
         answers = new HashMap<>();
+        waitReason = WaitReason.RECOVERY_ANSWERS;
         askedNodeIds.clear();
         nonce = state.random.nextLong();
         resendDeadlineNanos = state.getNextHeartbeatNanos();
@@ -185,7 +171,8 @@ final class RecoverySurvey {
     }
 
     private void sendRequest(int nodeId) {
-        state.outbox.sendRecoveryRequest(nodeId, nonce, isAttested(), isLossAccepted());
+        state.outbox.sendRecoveryRequest(
+                nodeId, nonce, isAttested(), isLossAccepted(), waitReason != WaitReason.RECOVERY_ANSWERS);
     }
 
     private void evaluateRound() {
@@ -194,56 +181,41 @@ final class RecoverySurvey {
         if (voterAnswers.stream().filter(RecoveryAnswer::recovered).count() >= configuration.getMajorityCount()) {
             completeSurvey();
         } else if (isVoter() && voterAnswers.size() == getOtherVoters().size()) {
-            long lostCount =
-                    voterAnswers.stream().filter(RecoveryAnswer::logLost).count() + 1;
-            majorityLost = state.recovery.isLogLost() && lostCount >= configuration.getMajorityCount();
-            if (majorityLost) {
+            waitReason = evaluateDisks(voterAnswers, configuration);
+            if (waitReason != WaitReason.RECOVERY_ANSWERS) {
                 return;
             }
-            if (!getOtherVoters().stream().allMatch(this::hasSameIncarnation)) {
-                startRound();
-            } else if (getSilentNonVoters().isEmpty()
-                    || (state.nowNanos >= nonVoterDeadlineNanos && !couldMissLaterConfiguration())) {
+            if (getOtherVoters().stream().allMatch(this::hasSameIncarnation)) {
                 completeSurvey();
-            } else if (nonVoterDeadlineNanos == RaftGroup.NO_DEADLINE) {
-                askNonVoters();
+            } else {
+                startRound();
             }
         }
+    }
+
+    /** Returns what the voters' disks need from an operator, or {@code RECOVERY_ANSWERS} if a majority is verified. */
+    private WaitReason evaluateDisks(List<RecoveryAnswer> otherAnswers, Configuration configuration) {
+        boolean isVerified = state.recovery.isDiskVerified();
+        long verifiedCount =
+                otherAnswers.stream().filter(RecoveryAnswer::verified).count() + (isVerified ? 1 : 0);
+        if (verifiedCount >= configuration.getMajorityCount()) {
+            return WaitReason.RECOVERY_ANSWERS;
+        }
+        long usableCount = otherAnswers.stream()
+                        .filter(answer -> answer.verified() || !answer.logLost())
+                        .count()
+                + (isVerified || !state.recovery.isLogLost() ? 1 : 0);
+        return usableCount >= configuration.getMajorityCount() ? WaitReason.VERIFICATION : WaitReason.ATTESTATION;
     }
 
     private void askNonVoters() {
-        nonVoterDeadlineNanos = Math.min(
-                nonVoterDeadlineNanos,
-                state.nowNanos + NON_VOTER_TIMEOUT_COUNT * state.settings.electionTimeoutNanos());
-        for (int nodeId : getNonVoters()) {
-            state.outbox.sendRecoveryRequest(nodeId, nonce, /* attested= */ false, /* lossAccepted= */ false);
+        for (int nodeId : state.host.getNodeIds()) {
+            if (asksNonVoters
+                    && nodeId != state.nodeId
+                    && !newestPrefix.configuration().isVoter(nodeId)) {
+                state.outbox.sendRecoveryRequest(nodeId, nonce);
+            }
         }
-    }
-
-    private List<Integer> getNonVoters() {
-        return state.host.getNodeIds().stream()
-                .filter(nodeId -> asksNonVoters
-                        && nodeId != state.nodeId
-                        && !newestPrefix.configuration().isVoter(nodeId))
-                .toList();
-    }
-
-    private List<Integer> getSilentNonVoters() {
-        return getNonVoters().stream()
-                .filter(nodeId -> !heardNodeIds.contains(nodeId))
-                .toList();
-    }
-
-    /**
-     * A group of one replica is exempt, because it tolerates no old disk. So is one with a recovered voter, beside which a majority
-     * of old disks can lose commits even without a later configuration.
-     */
-    private boolean couldMissLaterConfiguration() {
-        // An even number of voters includes the surplus one of a replacement.
-        int majorityCount = Math.ceilDiv(newestPrefix.configuration().voters().size(), 2);
-        return majorityCount > 1
-                && getSilentNonVoters().size() >= majorityCount
-                && getVoterAnswers().stream().noneMatch(RecoveryAnswer::recovered);
     }
 
     private boolean hasSameIncarnation(int nodeId) {
@@ -284,7 +256,7 @@ final class RecoverySurvey {
     }
 
     private void completeFromWitness(EntryId minFloor) {
-        getAwaitedVoters().forEach(state.liveness::markCrashed);
+        getAwaitedNodeIds().forEach(state.liveness::markCrashed);
         completeSurvey(minFloor);
         state.host.onRecoveringFromWitness();
     }

@@ -37,7 +37,7 @@ final class ReplicaState {
         this.random = random;
         log = new RaftLog(settings.chunkBytes(), snapshot);
         persistent = new PersistentState(host, log, settings.maxBatchBytes());
-        recovery = new RecoveryState(log, persistent, random.nextLong());
+        recovery = new RecoveryState(host, log, persistent, random.nextLong());
         fence = new RestartFence(random);
         outbox = new Outbox(this);
         role = new Recovering(this);

@@ -150,8 +150,7 @@ final class WitnessRegistration {
             nextSendNanos = state.getNextHeartbeatNanos();
             revoking |= !hasRegisteredVoters();
             if (revoking) {
-                state.outbox.sendRecoveryRequest(
-                        witnessId, revocationNonce, /* attested= */ false, /* lossAccepted= */ false);
+                state.outbox.sendRecoveryRequest(witnessId, revocationNonce);
             } else {
                 state.outbox.sendRegistration(witnessId, leaderNonce, /* shutDown= */ false);
             }

@@ -76,6 +76,14 @@ class AllocationTest {
         }
 
         @Override
+        public boolean isDiskVerified() {
+            return true;
+        }
+
+        @Override
+        public void setDiskVerified(boolean isVerified) {}
+
+        @Override
         public List<Integer> getNodeIds() {
             return List.of();
         }

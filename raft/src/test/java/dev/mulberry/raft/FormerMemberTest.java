@@ -45,7 +45,7 @@ class FormerMemberTest {
 
         assertThat(cluster.nodes.subList(0, 3))
                 .allMatch(node -> node.group.getStatus().leaderId() == RaftGroup.NO_NODE);
-        assertThat(cluster.getNode(1).getStatus().awaitedNodeIds()).containsExactly(4, 5, 6);
+        assertThat(cluster.getNode(1).getStatus().waitReason()).isEqualTo(RaftStatus.WaitReason.VERIFICATION);
         cluster.healNetwork();
         cluster.runForMillis(3000);
         assertThat(cluster.nodes.subList(0, 3)).noneMatch(node -> node.group.isMember());
@@ -84,8 +84,8 @@ class FormerMemberTest {
     }
 
     @Test
-    void restartedGroupRecoversWithoutTheOtherNodesOnceAMajorityIsAttested() {
-        cluster.nodes.subList(3, 6).forEach(node -> node.restartOn(node.disk));
+    void rebootedGroupRecoversWithoutTheOtherNodesOnceAMajorityIsAttested() {
+        cluster.nodes.subList(3, 6).forEach(TestNode::reboot);
         cluster.runForMillis(5000);
         assertThat(cluster.findLeader()).isEmpty();
 
@@ -96,14 +96,10 @@ class FormerMemberTest {
     }
 
     @Test
-    void restartedGroupRecoversWithoutTheOtherNodesOnceItsLongestLogIsAttested() {
-        TestNode leader = cluster.awaitLeader();
+    void restartedGroupDoesNotWaitForTheOtherNodes() {
         cluster.nodes.subList(3, 6).forEach(node -> node.restartOn(node.disk));
-        cluster.runForMillis(5000);
 
-        leader.group.attestDisk();
-
-        assertThat(cluster.measureMillis(cluster::commitEverywhere)).isLessThan(3000);
+        assertThat(cluster.measureMillis(cluster::commitEverywhere)).isLessThan(1000);
     }
 
     private void restartFormerMembers() {

@@ -261,6 +261,27 @@ class RestartRuleTest {
     }
 
     @Test
+    void twoOldDisksElectNobodyBesideARunningVoter() {
+        List<TestDisk> oldDisks =
+                List.of(getNode(1).disk.copyDurable(), getNode(2).disk.copyDurable());
+        cluster.isolate(3);
+        long commandId = cluster.commitCommand();
+        TestDisk currentDisk = getNode(1).disk;
+        getNode(1).restartOn(oldDisks.get(0));
+        getNode(2).restartOn(oldDisks.get(1));
+        cluster.healNetwork();
+        cluster.runForMillis(SEVERAL_ELECTIONS_MILLIS);
+        assertThat(cluster.findLeader()).isEmpty();
+        assertThat(getNode(1).getStatus().waitReason()).isEqualTo(WaitReason.VERIFICATION);
+
+        getNode(1).restartOn(currentDisk);
+        cluster.runForMillis(1);
+        getNode(1).group.attestDisk();
+
+        assertSurvivesHeal(commandId);
+    }
+
+    @Test
     void checkerCatchesAVoteFromAFalselyAttestedDisk() {
         loseEntryOnNode2AndIsolateNode1(getNode(2).disk.copyDurable());
         cluster.runForMillis(1);

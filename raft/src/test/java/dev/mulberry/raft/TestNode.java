@@ -17,6 +17,9 @@ final class TestNode implements RaftHost {
     /** Null while the node is stopped. */
     RaftGroup group;
 
+    /** The continuity record's flag, which lasts until a reboot or a change of disk. */
+    boolean diskVerified = true;
+
     boolean applyPaused;
 
     boolean paused;
@@ -91,8 +94,14 @@ final class TestNode implements RaftHost {
 
     void restartOn(TestDisk newDisk) {
         cutPower();
+        diskVerified &= newDisk.equals(disk);
         disk = newDisk;
         start();
+    }
+
+    void reboot() {
+        diskVerified = false;
+        restartOn(disk);
     }
 
     /** Runs {@code task} and then polls, unless this incarnation has ended. A pause delays it. */
@@ -127,6 +136,16 @@ final class TestNode implements RaftHost {
     public void send(int receiverId, DirectBuffer message, int offset, int length) {
         cluster.transmit(
                 new TestCluster.Message(nodeId, receiverId, new UnsafeBuffer(copyBytes(message, offset, length))));
+    }
+
+    @Override
+    public boolean isDiskVerified() {
+        return diskVerified;
+    }
+
+    @Override
+    public void setDiskVerified(boolean isVerified) {
+        diskVerified = isVerified;
     }
 
     @Override

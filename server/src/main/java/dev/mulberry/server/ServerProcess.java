@@ -4,6 +4,7 @@ import dev.mulberry.clock.TimeSource;
 import dev.mulberry.node.Node;
 import dev.mulberry.node.NodeConfig;
 import dev.mulberry.node.identity.SiteIdentity;
+import dev.mulberry.node.recovery.ContinuityRecord;
 import dev.mulberry.node.reference.SecretHash;
 import dev.mulberry.node.replica.ReplicaHost;
 import dev.mulberry.node.replica.ReplicaStatus;
@@ -13,6 +14,8 @@ import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.ConfigurationException;
 import dev.mulberry.server.config.CpuAssignment;
 import dev.mulberry.server.config.NodeConfiguration;
+import dev.mulberry.server.continuity.RecordFile;
+import dev.mulberry.server.continuity.RuntimeDirectory;
 import dev.mulberry.server.deployment.NativeLibraries;
 import dev.mulberry.server.loop.StallDetector;
 import dev.mulberry.server.monitoring.LoadLogger;
@@ -44,6 +47,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -70,13 +74,24 @@ public final class ServerProcess {
 
     private final ClusterConfiguration cluster;
     private final NodeConfiguration configuration;
+    private final RuntimeDirectory runtimeDirectory;
     private final ClusterFileWatcher watcher;
     private final EngineMemoryReserver engineMemory;
     private boolean bootstrapped;
+    private boolean isAttestationAdviceLogged;
     private volatile Readiness readiness = Readiness.notReady("reading the data directory");
 
-    public ServerProcess(Path clusterFile, String nodeName) {
-        cluster = ClusterConfiguration.read(clusterFile);
+    public ServerProcess(Path clusterFile, String nodeName) throws IOException {
+        this(ClusterConfiguration.read(clusterFile), nodeName);
+    }
+
+    private ServerProcess(ClusterConfiguration cluster, String nodeName) throws IOException {
+        this(cluster, nodeName, RuntimeDirectory.selectDirectory(cluster.getNode(nodeName)));
+    }
+
+    public ServerProcess(ClusterConfiguration cluster, String nodeName, RuntimeDirectory runtimeDirectory) {
+        this.cluster = cluster;
+        this.runtimeDirectory = runtimeDirectory;
         configuration = cluster.getNode(nodeName);
         engineMemory = new EngineMemoryReserver(configuration.resources());
         watcher = new ClusterFileWatcher(cluster, configuration.nodeId());
@@ -107,9 +122,11 @@ public final class ServerProcess {
                 cluster.topology().getNodeIds(NodeId.getSite(nodeId)).getFirst() == nodeId
                         ? SiteIdentity.generate(incarnation, new SecureRandom())
                         : SiteIdentity.ofIncarnation(incarnation);
-        try (var _ = DataDirectory.lockDirectory(cluster, configuration)) {
+        try (var _ = DataDirectory.lockDirectory(cluster, configuration);
+                RecordFile continuity = runtimeDirectory.openRecord(cluster, configuration)) {
             Node.bootstrap(
                     new LocalFileSystem(configuration.dataDirectory()),
+                    continuity.getRecord(),
                     nodeId,
                     identity,
                     cluster.topology(),
@@ -125,14 +142,17 @@ public final class ServerProcess {
             LOGGER.info(
                     "this system allows no memory holder, so peers will notice a crash of this node only by a timeout");
         }
-        try (var _ = DataDirectory.lockDirectory(cluster, configuration)) {
+        try (var _ = DataDirectory.lockDirectory(cluster, configuration);
+                RecordFile continuity = runtimeDirectory.openRecord(cluster, configuration)) {
+            LOGGER.info("the continuity record is in {}", runtimeDirectory.getPath());
             NativeLibraries.loadLibraries(configuration.dataDirectory());
             engineMemory.reserveInitialMemory();
-            runServer(timeSource);
+            runServer(continuity.getRecord(), timeSource);
         }
     }
 
-    private void runServer(TimeSource timeSource) throws IOException, InterruptedException {
+    private void runServer(ContinuityRecord continuity, TimeSource timeSource)
+            throws IOException, InterruptedException {
         try (MonitoringServer monitoring = new MonitoringServer(configuration.addresses(), () -> readiness);
                 NtpClient ntpClient = new NtpClient(cluster.ntpServers(), timeSource);
                 HandshakeGroup handshakes =
@@ -141,8 +161,10 @@ public final class ServerProcess {
             Thread warmUp = Thread.ofPlatform()
                     .name("warm-up")
                     .start(Posix.withBackgroundPriority(() -> warmUp(startedServer, timeSource)));
-            NodeServer server = startServer(new ServerEnvironment(
-                    timeSource, ntpClient.getSamples(), handshakes, watcher, ServerProcess::exitOnFailure));
+            NodeServer server = startServer(
+                    continuity,
+                    new ServerEnvironment(
+                            timeSource, ntpClient.getSamples(), handshakes, watcher, ServerProcess::exitOnFailure));
             startedServer.complete(server);
             monitoring.registerMetrics(new NodeMetrics(server, configuration.dataDirectory()));
             Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownNode(server.getNode()), "shutdown"));
@@ -155,14 +177,18 @@ public final class ServerProcess {
                 requireValidKey(server.getTls());
                 reloadFiles(server.getNode());
                 Readiness current = checkNode(server, stalls, getWallTime(timeSource));
-                setReadiness(warmUp.isAlive() ? Readiness.notReady("warming up") : current);
+                Optional<String> advice = server.getNode().findAttestationAdvice();
+                logAttestationAdvice(advice);
+                setReadiness(advice.map(Readiness::notReady)
+                        .orElse(warmUp.isAlive() ? Readiness.notReady("warming up") : current));
                 engineMemory.replenishMargin();
                 Thread.sleep(CHECK_INTERVAL);
             }
         }
     }
 
-    private NodeServer startServer(ServerEnvironment environment) throws IOException, InterruptedException {
+    private NodeServer startServer(ContinuityRecord continuity, ServerEnvironment environment)
+            throws IOException, InterruptedException {
         FileSystem fileSystem = new LocalFileSystem(configuration.dataDirectory());
         // The previous process may have used io_uring even if this one does not.
         for (String path : WriteAheadLog.listPaths(fileSystem)) {
@@ -173,7 +199,7 @@ public final class ServerProcess {
                 cluster.topology(),
                 configuration.resources().getNodeSettings(),
                 new SecretHash(cluster.readOperatorHash()));
-        NodeServer server = new NodeServer(config, fileSystem, waitForValidCertificate(), environment);
+        NodeServer server = new NodeServer(config, fileSystem, continuity, waitForValidCertificate(), environment);
         ReplicaCountFile.verifyReplicaCount(
                 fileSystem, cluster, server.getNode().getMaxVoterCount());
         if (configuration.resources().logIoUring()) {
@@ -276,6 +302,13 @@ public final class ServerProcess {
         }
         watcher.reloadRevokedKeys();
         watcher.reloadOperatorHash().ifPresent(node.getContext()::setOperatorSecretHash);
+    }
+
+    private void logAttestationAdvice(Optional<String> advice) {
+        if (!isAttestationAdviceLogged) {
+            advice.ifPresent(text -> LOGGER.error("{}: {}", configuration.getName(), text));
+        }
+        isAttestationAdviceLogged = advice.isPresent();
     }
 
     private void setReadiness(Readiness current) {

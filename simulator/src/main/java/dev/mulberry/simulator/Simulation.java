@@ -15,6 +15,7 @@ import dev.mulberry.simulator.check.CommittedLogs;
 import dev.mulberry.simulator.check.ConvergenceChecker;
 import dev.mulberry.simulator.check.OperatorCommands;
 import dev.mulberry.simulator.check.TrackedRequest;
+import dev.mulberry.simulator.check.VerifiedMajorityChecker;
 import dev.mulberry.simulator.runtime.Cluster;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Network;
@@ -77,6 +78,7 @@ public final class Simulation {
         checkers = new Checkers(settings, scheduler, recorder);
         cluster = new Cluster(settings, scheduler, recorder, shard -> List.of(checkers.createReplicaObserver(shard)));
         checkers.setNodes(cluster::getNodes);
+        cluster.setHostListener(new VerifiedMajorityChecker(cluster));
         referenceData = ReferenceData.createInitial(settings.getSiteCount(), SecretHash.hashSecret(Cluster.SECRET));
     }
 

@@ -157,6 +157,9 @@ class FormatFixtureTest {
         loadDisks(cluster, FormatFixtureTest.class.getResourceAsStream(fixture));
         scheduler.runFor(RESTART_TIME);
         cluster.getNodes().forEach(SimulatedNode::start);
+        // An earlier release left no continuity record.
+        scheduler.runFor(Duration.ofMillis(500));
+        cluster.getNodes().forEach(SimulatedNode::attestDisk);
         scheduler.runFor(Duration.ofSeconds(3));
         return cluster;
     }

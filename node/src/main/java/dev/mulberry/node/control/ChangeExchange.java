@@ -81,12 +81,15 @@ final class ChangeExchange {
     private final ControlGroup group;
     private final ReferenceState state;
     private final List<Source> sources;
+
+    /** Until then, a leader that has just started awaits each other site's first head. See {@link #resetCursors}. */
+    private final long firstHeadDeadlineNanos;
+
     private Prefix announcedHead = Prefix.EMPTY;
     private long nextAnnounceNanos;
     private long leaderExpiryNanos;
     private long nextHeadFetchNanos;
     private int headFetchCount;
-    private long maxFetchedStartCount;
     private boolean synchronizedWithSite;
     private boolean upgradeRequired;
 
@@ -97,6 +100,7 @@ final class ChangeExchange {
         this.state = state;
         leaderExpiryNanos = loop.getTimeSource().getMonotonicNanos();
         nextHeadFetchNanos = leaderExpiryNanos + LEADER_TIMEOUT_NANOS;
+        firstHeadDeadlineNanos = leaderExpiryNanos + LEADER_TIMEOUT_NANOS;
         this.sources = Stream.generate(Source::new)
                 .limit(node.getTopology().getSiteCount())
                 .toList();
@@ -159,16 +163,6 @@ final class ChangeExchange {
         return sources.get(site).reachedSiteTransitionCount;
     }
 
-    /** Returns the highest start count of this site in the changes that this node has fetched from other sites, or 0. */
-    long getMaxFetchedStartCount() {
-        return maxFetchedStartCount;
-    }
-
-    /** Returns whether this leader has read the log of {@code site} up to a head that was announced since this node started. */
-    boolean hasReachedHeadOf(int site) {
-        return getSiteTransitionCount(site) >= 0;
-    }
-
     /** Returns whether a second site, if there is one, holds this site's whole log. */
     boolean isLogConfirmed() {
         return streamOtherActiveSites().findAny().isEmpty()
@@ -183,7 +177,8 @@ final class ChangeExchange {
 
     List<String> listProblems(long nowNanos) {
         return streamOtherActiveSites()
-                .filter(source -> nowNanos - source.headReceivedNanos < STALL_TIMEOUT_NANOS
+                .filter(source -> hearsOwnLeader(nowNanos)
+                        && nowNanos - source.headReceivedNanos < STALL_TIMEOUT_NANOS
                         && source.headReceivedNanos - source.behindSinceNanos > STALL_TIMEOUT_NANOS)
                 .map(
                         source -> "it has lacked operator changes of site "
@@ -211,6 +206,9 @@ final class ChangeExchange {
         int site = NodeId.getSite(senderId);
         if (isAcceptedSource(site, head.installationId())) {
             Source source = sources.get(site);
+            if (site != node.getSite() && source.leaderId == NodeId.NONE && nowNanos < firstHeadDeadlineNanos) {
+                source.importDeadlineNanos = nowNanos + MAX_ANNOUNCE_DELAY_NANOS;
+            }
             source.leaderId = senderId;
             source.supplierId = senderId;
             if (site == node.getSite()) {
@@ -308,7 +306,7 @@ final class ChangeExchange {
                 // If the source is retired, its order is void. Otherwise the next head has the order fetched again.
                 source.nextFetchNanos = nowNanos;
                 return;
-            } else if (!importChange(change)) {
+            } else if (!group.proposeChange(change)) {
                 return;
             } else if (isNewRestriction(change) && nowNanos >= source.importDeadlineNanos) {
                 source.importDeadlineNanos = nowNanos + MAX_ANNOUNCE_DELAY_NANOS;
@@ -337,15 +335,6 @@ final class ChangeExchange {
         return order.retired() != 0 && order.site() != sourceSite;
     }
 
-    /** Returns whether later changes may follow. A start of this site is skipped: if the log lacks it, that is the evidence of a rollback. */
-    private boolean importChange(Change change) {
-        if (!StartCounts.isStartOf(change, state.getOwnInstallationId())) {
-            return group.proposeChange(change);
-        }
-        maxFetchedStartCount = Math.max(maxFetchedStartCount, StartCounts.getCount(change));
-        return true;
-    }
-
     long poll(long nowNanos) {
         if (nowNanos >= nextHeadFetchNanos) {
             List<Integer> nodeIds = node.getTopology().getNodeIds(node.getSite());
@@ -362,7 +351,9 @@ final class ChangeExchange {
         if (!group.isLeader() || !isSiteAdmitted() || group.hasUnappliedChanges()) {
             return Loop.NO_DEADLINE;
         }
-        if (sources.stream().anyMatch(source -> source.isImportAwaited(nowNanos))) {
+        if (sources.stream().anyMatch(source -> source.isImportAwaited(nowNanos))
+                || (nowNanos < firstHeadDeadlineNanos
+                        && streamOtherActiveSites().anyMatch(source -> source.leaderId == NodeId.NONE))) {
             return nowNanos + HEAD_FETCH_INTERVAL_NANOS;
         }
         Prefix head = group.getLog().getHead();

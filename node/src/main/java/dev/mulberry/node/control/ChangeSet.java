@@ -67,12 +67,6 @@ public final class ChangeSet {
         }
     }
 
-    /** Makes every earlier copy of this site's disks fail the rollback check, once another site has imported the change. */
-    public void raiseStartCount() {
-        String key = StartCounts.getKey(state.getOwnInstallationId());
-        putSetting(key, Long.toString(StartCounts.getCount(getData(), key) + 1));
-    }
-
     List<Change> getChanges() {
         return changes;
     }

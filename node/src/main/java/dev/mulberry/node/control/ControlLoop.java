@@ -100,7 +100,6 @@ public final class ControlLoop implements Loop {
                 new RetirementCoordinator(node, loop, this, state, exchange, writer, status);
         retirements.registerCommands(server);
         addService(retirements);
-        addService(new SiteStartRecorder(node, loop, this, group, state, exchange, writer));
     }
 
     public void addService(LoopService service) {

@@ -42,7 +42,8 @@ public record NodeStatus(
             List<String> awaitedNodes,
             boolean logLost,
             boolean caughtUp,
-            boolean awaitingRollbackCheck) {
+            boolean awaitingRollbackCheck,
+            boolean awaitingAttestation) {
         static ReplicaRow of(ReplicaStatus status) {
             RaftStatus raft = status.raft();
             return new ReplicaRow(
@@ -51,11 +52,13 @@ public record NodeStatus(
                     raft.term(),
                     raft.plannedElectionCount(),
                     raft.appliedIndex(),
-                    raft.waitReason(),
+                    // Release 0.6.0 cannot decode VERIFICATION.
+                    status.isAwaitingAttestation() ? RaftStatus.WaitReason.ELECTION : raft.waitReason(),
                     raft.awaitedNodeIds().stream().map(NodeId::formatName).toList(),
                     raft.logLost(),
                     status.isCaughtUp(),
-                    status.awaitingRollbackCheck());
+                    status.awaitingRollbackCheck(),
+                    status.isAwaitingAttestation());
         }
     }
 }

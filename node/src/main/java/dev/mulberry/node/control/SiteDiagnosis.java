@@ -106,7 +106,8 @@ final class SiteDiagnosis {
             return Optional.of(
                     "take only cancels until the other sites confirm that this site was not rolled back or, at a replacement, until the history is imported. If this lasts, restore the links, or retire a lost site.");
         }
-        if (replica.caughtUp()) {
+        // The node itself lists the wait for an attestation, so that a site of an earlier release shows it too.
+        if (replica.caughtUp() || replica.awaitingAttestation()) {
             return Optional.empty();
         }
         String attestCommand = "mulberry node attest " + name;
@@ -114,17 +115,17 @@ final class SiteDiagnosis {
                 switch (replica.waitReason()) {
                     case RECOVERY_ANSWERS ->
                         "wait for " + String.join(" and ", replica.awaitedNodes())
-                                + ". Start the missing nodes, or delete from the cluster file any whose `node remove` has finished."
+                                + ". Start the missing nodes."
                                 + (replica.logLost()
                                         ? ""
                                         : " If they are lost, and this disk is certainly no old copy, run `"
                                                 + attestCommand + "`.");
                     case ATTESTATION ->
-                        "cannot recover, because most members lost their logs. Retire the site, or accept the loss of data with `"
+                        "cannot recover, because most members have empty, damaged or restored logs. Put their current data directories back, retire the site, or accept the loss of data with `"
                                 + attestCommand + " --accept-data-loss`.";
                     case DIVERGED ->
                         "contradict their leader. Stop the node, empty its data directory and start it again. But keep it if the site was rolled back: it may be a current disk.";
-                    case CONTACT, ELECTION ->
+                    case CONTACT, ELECTION, VERIFICATION ->
                         "know no leader. If this lasts, check that most nodes of the site are running and connected.";
                     case NONE, CATCH_UP, SNAPSHOT, LOG_REPLAY ->
                         "are catching up. Do not stop another node of the site until they finish.";

@@ -2,7 +2,6 @@ package dev.mulberry.node.placement;
 
 import dev.mulberry.node.control.Arguments;
 import dev.mulberry.node.control.ChangeResult;
-import dev.mulberry.node.control.ChangeSet;
 import dev.mulberry.node.control.CommandException;
 import dev.mulberry.node.control.ControlLoop;
 import dev.mulberry.node.control.OperatorCommand.Scope;
@@ -10,7 +9,6 @@ import dev.mulberry.node.placement.NodeView.Liveness;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.NodeId;
-import dev.mulberry.node.runtime.SiteStartState;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -139,28 +137,12 @@ final class NodeCommands {
                     if (state == NodeState.ACTIVE || NodeState.readState(changes.getData(), nodeId) != state) {
                         precondition.check(nodeId, site, changes.getData());
                     }
-                    if (state == NodeState.REMOVED && NodeState.readState(changes.getData(), nodeId) != state) {
-                        invalidateEarlierDisks(changes);
-                    }
                     state.writeState(changes, nodeId);
                     return NodeId.formatName(nodeId) + " is " + state.formatName();
                 }))
                 .exceptionallyCompose(failure -> attemptCount > 1 && failure.getCause() instanceof CommandException
                         ? changeState(operatorId, nodeId, state, precondition, attemptCount - 1)
                         : CompletableFuture.failedFuture(failure));
-    }
-
-    /**
-     * Keeps former members that form a group on old disks from filling. Before the rollback check has passed, a higher start count would
-     * hide a start that the site's disks lack. The site raises the count itself once it passes.
-     */
-    private void invalidateEarlierDisks(ChangeSet changes) {
-        SiteStartState startState = node.getSiteStartState();
-        if (startState == SiteStartState.RECORDED || node.getTopology().getSiteCount() == 1) {
-            changes.raiseStartCount();
-        } else if (startState == SiteStartState.UNRECORDED && node.haveAllShardsPassedRollbackCheck()) {
-            throw new CommandException("the other sites are still recording this site's start; repeat the command");
-        }
     }
 
     private int parseNode(List<Arguments> rows) {

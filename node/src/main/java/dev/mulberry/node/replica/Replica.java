@@ -426,6 +426,16 @@ public final class Replica implements ApplyScheduler.Backlog {
 
     private final class RaftCallbacks implements RaftHost {
         @Override
+        public boolean isDiskVerified() {
+            return host.getStorage().getContinuity().isVerified(group);
+        }
+
+        @Override
+        public void setDiskVerified(boolean isVerified) {
+            host.getStorage().getContinuity().setVerified(group, isVerified);
+        }
+
+        @Override
         public boolean isOutOfService(int nodeId) {
             return node.getOutOfServiceNodeIds().contains(nodeId);
         }

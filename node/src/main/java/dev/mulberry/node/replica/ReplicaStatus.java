@@ -34,4 +34,9 @@ public record ReplicaStatus(
                 && !diskStalled
                 && raft.commitIndex() - raft.appliedIndex() <= MAX_READY_LAG_ENTRIES;
     }
+
+    /** Returns whether its group waits for {@code site attest}. */
+    public boolean isAwaitingAttestation() {
+        return raft.waitReason() == RaftStatus.WaitReason.VERIFICATION;
+    }
 }

@@ -2,6 +2,7 @@ package dev.mulberry.node.replica;
 
 import dev.mulberry.node.identity.SiteIdentity;
 import dev.mulberry.node.identity.SiteIdentityFile;
+import dev.mulberry.node.recovery.ContinuityRecord;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.raft.RaftGroup;
@@ -31,20 +32,27 @@ public final class ReplicaStorage {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaStorage.class);
 
     private final FileSystem fileSystem;
+    private final ContinuityRecord continuity;
     private final SnapshotStore snapshots;
     private final List<ReplicaHost> hosts = new ArrayList<>();
     private final Map<Integer, Replica> replicasByGroup = new TreeMap<>();
     private final Set<Integer> replayedGroups = new TreeSet<>();
     private final Set<Integer> damagedSnapshotGroups = new TreeSet<>();
 
-    public ReplicaStorage(FileSystem fileSystem) {
+    public ReplicaStorage(FileSystem fileSystem, ContinuityRecord continuity) {
         this.fileSystem = fileSystem;
+        this.continuity = continuity;
         this.snapshots = new SnapshotStore(fileSystem);
     }
 
     /** Writes the first configuration of each group that {@code nodeId} starts in. Only cluster creation calls it. */
     public static void bootstrap(
-            FileSystem fileSystem, int nodeId, SiteIdentity identity, Topology topology, long logBytes)
+            FileSystem fileSystem,
+            ContinuityRecord continuity,
+            int nodeId,
+            SiteIdentity identity,
+            Topology topology,
+            long logBytes)
             throws IOException {
         if (!new SnapshotStore(fileSystem).listPaths().isEmpty()) {
             throw new IllegalStateException("cannot bootstrap node " + NodeId.formatName(nodeId)
@@ -67,12 +75,16 @@ public final class ReplicaStorage {
             while (log.writeBatch()) {
                 log.syncBatch();
             }
+            // A new lineage starts here, whatever the host has recorded for an earlier directory.
+            continuity.attachLog(fileSystem, log);
+            Arrays.stream(topology.getGroups()).forEach(group -> continuity.setVerified(group, true));
         }
     }
 
     /** Replays the write-ahead log into the registered replicas and attaches their hosts to it. Blocks. */
     public WriteAheadLog openLog(long logBytes) throws IOException {
         WriteAheadLog log = WriteAheadLog.open(fileSystem, logBytes, this::replayRecord);
+        continuity.attachLog(fileSystem, log);
         if (log.wasDamaged()) {
             LOGGER.warn(
                     "The write-ahead log is damaged or incomplete. Every replica fetches the lost entries from its peers");
@@ -97,6 +109,10 @@ public final class ReplicaStorage {
 
     FileSystem getFileSystem() {
         return fileSystem;
+    }
+
+    ContinuityRecord getContinuity() {
+        return continuity;
     }
 
     SnapshotStore getSnapshots() {

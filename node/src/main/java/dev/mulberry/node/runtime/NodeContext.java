@@ -7,12 +7,10 @@ import dev.mulberry.node.reference.SecretHash;
 import dev.mulberry.raft.DiskSpace;
 import java.util.Collections;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Supplier;
 
@@ -29,7 +27,6 @@ public final class NodeContext {
     private final Map<Integer, RateLimiter> rateLimitersByAccountId = new ConcurrentHashMap<>();
     private final RequestIdSlots requestIdSlots = new RequestIdSlots();
     private final AtomicLong rollbackCheckedShardMask = new AtomicLong();
-    private final AtomicReference<SiteStartState> siteStartState = new AtomicReference<>(SiteStartState.UNRECORDED);
     private volatile Topology topology;
     private volatile ReferenceData referenceData;
     private volatile int siteIncarnation;
@@ -103,14 +100,6 @@ public final class NodeContext {
 
     public boolean haveAllShardsPassedRollbackCheck() {
         return Long.bitCount(rollbackCheckedShardMask.get()) == topology.getShardCount();
-    }
-
-    public SiteStartState getSiteStartState() {
-        return Objects.requireNonNull(siteStartState.get());
-    }
-
-    public void advanceSiteStartState(SiteStartState state) {
-        siteStartState.updateAndGet(current -> state.compareTo(current) > 0 ? state : current);
     }
 
     /** Returns the rules version that is in force: the newest that every node of every site is known to apply. */

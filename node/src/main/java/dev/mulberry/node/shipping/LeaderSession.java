@@ -36,7 +36,6 @@ final class LeaderSession {
     private final Peer[] peers;
     private final ShardImporter importer;
     private final SiteMembership membership;
-    private final IdleLogMarker idleMarker;
     private final CommitMonitor commits;
     private long nextCheckNanos;
     private long intervalStartProposedBytes;
@@ -62,7 +61,6 @@ final class LeaderSession {
         if (!membership.isIncarnationLogged()) {
             membership.proposeIncarnation();
         }
-        idleMarker = new IdleLogMarker(shard, nowNanos);
         commits = new CommitMonitor(shard, nowNanos);
         rollbackCheck = new RollbackCheck(shard, links);
         rollbackCheck.evaluateAnswers();
@@ -176,7 +174,6 @@ final class LeaderSession {
                 peer.contact.proposeChanges(nowNanos);
             }
             proposeConfirmation();
-            idleMarker.proposeMarkerIfDue(nowNanos);
             checkProposedBytes = shard.getProposedBytes();
         }
         if (!isChangingLeader(links.first(), nowNanos) && !isChangingLeader(links.second(), nowNanos)) {

@@ -3,7 +3,6 @@ package dev.mulberry.node.shipping;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.NodeId;
-import dev.mulberry.node.runtime.SiteStartState;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.raft.RaftGroup;
 import java.util.concurrent.atomic.LongAdder;
@@ -12,13 +11,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a shard that may have been restored from old disks from spending its quota a second time.
+ * Keeps a shard whose old disks were falsely attested from spending its quota a second time.
  *
- * <p>Raft repairs a replica with an old disk from the others, but cannot tell whether all of them are old. It only knows
- * that all have restarted. The leader then logs no event until each other site that is not retired has answered that it
- * holds no more of this site's origin log than the leader does, the site's other shards have the same answer ({@code
- * SiteRollbackCheck}), and the start is recorded ({@code SiteStartRecorder}). Each site relays the other's answer. An ordinary
- * failover needs no other site.
+ * <p>After all replicas have restarted, the leader logs no event until each other site that is not retired has answered
+ * that it holds no more of this site's origin log than the leader does, and the site's other shards have the same answer
+ * ({@code SiteRollbackCheck}). Each site relays the other's answer. An ordinary failover needs no other site.
  */
 final class RollbackCheck {
     private static final Logger LOG = LoggerFactory.getLogger(RollbackCheck.class);
@@ -43,7 +40,7 @@ final class RollbackCheck {
         rollbackCounter = shard.getNodeContext().getCounters().getCounter("shipping_rollbacks_detected");
     }
 
-    /** Returns whether another site holds events or a start of this site that this leader does not have. */
+    /** Returns whether another site holds events of this site that this leader does not have. */
     boolean isRolledBack() {
         return isRolledBack;
     }
@@ -56,17 +53,14 @@ final class RollbackCheck {
     void evaluateAnswers() {
         RaftGroup group = shard.getRaftGroup();
         boolean hasConflict = reportsConflict(links.first()) || reportsConflict(links.second());
-        boolean lacksStart =
-                group.isRollbackPossible() && shard.getNodeContext().getSiteStartState() == SiteStartState.ROLLED_BACK;
-        if ((hasConflict || lacksStart) && !isRolledBack) {
+        if (hasConflict && !isRolledBack) {
             rollbackCounter.increment();
             LOG.error(
-                    "Shard {} fills nothing: its origin log ends at index {}, and another site holds {} that it lacks",
+                    "Shard {} fills nothing: its origin log ends at index {}, and another site holds events that it lacks",
                     shard.getShardId(),
-                    shard.getEngine().getLastIndex(localSite),
-                    hasConflict ? "events" : "a start of this site");
+                    shard.getEngine().getLastIndex(localSite));
         }
-        isRolledBack = hasConflict || lacksStart;
+        isRolledBack = hasConflict;
         if (!hasConflict
                 && (!group.isRollbackPossible() || (!isAwaited(links.first()) && !isAwaited(links.second())))) {
             recordIntactLog();
@@ -82,8 +76,7 @@ final class RollbackCheck {
     private void recordIntactLog() {
         NodeContext node = shard.getNodeContext();
         node.addRollbackCheckedShards(1L << shard.getShardId());
-        if (node.getSiteStartState() == SiteStartState.RECORDED
-                || SiteMembership.isJoining(shard.getEngine(), localSite)) {
+        if (node.haveAllShardsPassedRollbackCheck() || SiteMembership.isJoining(shard.getEngine(), localSite)) {
             shard.getRaftGroup().confirmNoRollback();
         }
     }

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 /** Connects a shard of a three-site cluster to the other sites, by running a {@link LeaderSession} while it leads. */
 public final class ShippingService implements ShardService {
     private final Shard shard;
-    private final RemovedNodeFilter removedNodes = new RemovedNodeFilter();
     private final SiteLinkTable statusTable;
     private final ShippingReader reader = new ShippingReader(new MessageHandler());
     private final ShippingSender sender;
@@ -89,11 +88,8 @@ public final class ShippingService implements ShardService {
     private final class MessageHandler implements ShippingReader.Handler {
         @Override
         public void onHeartbeat(int source, Heartbeat heartbeat) {
-            long nowNanos = getMonotonicNanos();
-            if (session != null
-                    && isRemote(source)
-                    && removedNodes.admitHeartbeat(shard.getNodeContext(), Address.getNodeId(source), nowNanos)) {
-                session.onHeartbeat(source, heartbeat, nowNanos);
+            if (session != null && isRemote(source)) {
+                session.onHeartbeat(source, heartbeat, getMonotonicNanos());
             }
         }
 

@@ -2,6 +2,7 @@ package dev.mulberry.node.identity;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.node.recovery.ContinuityRecord;
 import dev.mulberry.node.replica.ReplicaStorage;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.Topology;
@@ -33,7 +34,12 @@ class SiteIdentityFileTest {
         int nodeId = NodeId.parseName("a1");
 
         ReplicaStorage.bootstrap(
-                disk, nodeId, SiteIdentity.ofIncarnation(2), new Topology(1, 1, 1, List.of(nodeId)), 1 << 16);
+                disk,
+                ContinuityRecord.createInMemory(),
+                nodeId,
+                SiteIdentity.ofIncarnation(2),
+                new Topology(1, 1, 1, List.of(nodeId)),
+                1 << 16);
 
         assertThat(SiteIdentityFile.loadIdentity(disk)).isEqualTo(SiteIdentity.ofIncarnation(2));
         assertThat(FOREIGN_PATHS).allMatch(disk::exists);

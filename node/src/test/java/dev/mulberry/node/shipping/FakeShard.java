@@ -16,7 +16,6 @@ import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.NodeSettings;
-import dev.mulberry.node.runtime.SiteStartState;
 import dev.mulberry.node.shard.InMemoryLeader;
 import dev.mulberry.raft.RaftGroup;
 import dev.mulberry.raft.RaftSettings;
@@ -230,7 +229,7 @@ final class FakeShard extends InMemoryLeader {
                 sites.referenceData);
         node.setSiteIncarnation(sites.incarnations[site]);
         node.raiseSiteRulesVersion(EntryWriter.MAX_RULES_VERSION);
-        node.advanceSiteStartState(SiteStartState.RECORDED);
+        node.addRollbackCheckedShards(-1L >>> -ThreeSites.TOPOLOGY.getShardCount());
         if (node.getSiteIncarnation() > 0) {
             CommandWriter commands = new CommandWriter();
             int length = commands.writeControlVersion(sites.referenceData.getVersion());

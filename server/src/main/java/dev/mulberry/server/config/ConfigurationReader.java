@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.tomlj.Toml;
 import org.tomlj.TomlParseError;
@@ -89,19 +90,29 @@ final class ConfigurationReader {
     }
 
     private static NodeConfiguration readNode(Path file, int nodeId, Section section) {
-        String directory = section.getString("data_directory", "/var/lib/mulberry/{name}")
-                .replace("{name}", NodeId.formatName(nodeId));
-        Path dataDirectory = section.convertValue(
-                "data_directory", () -> file.resolveSibling(directory).normalize());
+        Path dataDirectory = readPath(file, nodeId, section, "data_directory", "/var/lib/mulberry/{name}");
+        Optional<Path> runtimeDirectory =
+                section.getString("runtime_directory", "").isEmpty()
+                        ? Optional.empty()
+                        : Optional.of(readPath(file, nodeId, section, "runtime_directory", ""));
+        if (runtimeDirectory.filter(path -> path.startsWith(dataDirectory)).isPresent()) {
+            throw section.createError("runtime_directory", "must be outside data_directory, so that no backup has it");
+        }
         NodeResources resources = readResources(section);
         NodeConfiguration node = new NodeConfiguration(
                 nodeId,
                 readAddresses(section),
                 dataDirectory,
+                runtimeDirectory,
                 resources,
                 readCpus(section, resources.getOrderLoopCount()));
         section.rejectUnknownKeys();
         return node;
+    }
+
+    private static Path readPath(Path file, int nodeId, Section section, String key, String defaultPath) {
+        String text = section.getString(key, defaultPath).replace("{name}", NodeId.formatName(nodeId));
+        return section.convertValue(key, () -> file.resolveSibling(text).normalize());
     }
 
     private static NodeAddresses readAddresses(Section section) {

@@ -2,10 +2,20 @@ package dev.mulberry.server.config;
 
 import dev.mulberry.node.runtime.NodeId;
 import java.nio.file.Path;
+import java.util.Optional;
 
-/** One node's table of the cluster file, with defaults applied. */
+/**
+ * One node's table of the cluster file, with defaults applied.
+ *
+ * @param runtimeDirectory empty if the host chooses it
+ */
 public record NodeConfiguration(
-        int nodeId, NodeAddresses addresses, Path dataDirectory, NodeResources resources, CpuAssignment cpus) {
+        int nodeId,
+        NodeAddresses addresses,
+        Path dataDirectory,
+        Optional<Path> runtimeDirectory,
+        NodeResources resources,
+        CpuAssignment cpus) {
     public String getName() {
         return NodeId.formatName(nodeId);
     }

@@ -6,6 +6,7 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.ConfigurationException;
 import dev.mulberry.server.config.NodeConfiguration;
+import dev.mulberry.server.continuity.RuntimeDirectory;
 import dev.mulberry.server.tls.CertificateAuthority;
 import dev.mulberry.server.tls.ClusterCredentials;
 import dev.mulberry.server.tls.RevokedKeys;
@@ -26,6 +27,7 @@ public final class DeploymentFiles {
     private static final String UNIT_FILE_NAME = "mulberry.service";
     private static final String ADDED_FILE_NAME = "added-node";
     private static final Path INSTALLED_DIRECTORY = Path.of("/etc/mulberry");
+    private static final Path SYSTEMD_RUNTIME_ROOT = Path.of("/run");
 
     private DeploymentFiles() {}
 
@@ -158,16 +160,28 @@ public final class DeploymentFiles {
     }
 
     private static String formatUnit(ClusterConfiguration cluster, NodeConfiguration node) throws IOException {
-        // A relative data_directory starts at the cluster file, which is elsewhere on the node's host.
-        Path localDirectory = Objects.requireNonNull(
-                cluster.file().toAbsolutePath().normalize().getParent());
-        Path dataDirectory = node.dataDirectory().startsWith(localDirectory)
-                ? INSTALLED_DIRECTORY.resolve(localDirectory.relativize(node.dataDirectory()))
-                : node.dataDirectory();
+        Path runtimeDirectory =
+                getInstalledPath(cluster, node.runtimeDirectory().orElse(RuntimeDirectory.SERVICE_PATH));
+        // systemd creates only directories below /run.
+        String runtimeSetting = runtimeDirectory.startsWith(SYSTEMD_RUNTIME_ROOT)
+                ? "RuntimeDirectory=\"" + escapeSpecifiers(SYSTEMD_RUNTIME_ROOT.relativize(runtimeDirectory)) + "\""
+                : "ReadWritePaths=\"-" + escapeSpecifiers(runtimeDirectory) + "\"";
         try (InputStream template = Objects.requireNonNull(DeploymentFiles.class.getResourceAsStream(UNIT_FILE_NAME))) {
             return new String(template.readAllBytes(), UTF_8)
                     .replace("{name}", node.getName())
-                    .replace("{data_directory}", dataDirectory.toString().replace("%", "%%"));
+                    .replace("{runtime_setting}", runtimeSetting)
+                    .replace("{data_directory}", escapeSpecifiers(getInstalledPath(cluster, node.dataDirectory())));
         }
+    }
+
+    /** A relative path starts at the cluster file, which is elsewhere on the node's host. */
+    private static Path getInstalledPath(ClusterConfiguration cluster, Path path) {
+        Path localDirectory = Objects.requireNonNull(
+                cluster.file().toAbsolutePath().normalize().getParent());
+        return path.startsWith(localDirectory) ? INSTALLED_DIRECTORY.resolve(localDirectory.relativize(path)) : path;
+    }
+
+    private static String escapeSpecifiers(Path path) {
+        return path.toString().replace("%", "%%");
     }
 }

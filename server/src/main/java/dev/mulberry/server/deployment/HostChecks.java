@@ -8,6 +8,7 @@ import dev.mulberry.clock.TimeSource;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.ConfigurationException;
 import dev.mulberry.server.config.NodeConfiguration;
+import dev.mulberry.server.continuity.RuntimeDirectory;
 import dev.mulberry.server.network.ClientListener;
 import dev.mulberry.server.ntp.NtpClient;
 import dev.mulberry.server.os.SystemTimeSource;
@@ -36,6 +37,7 @@ public final class HostChecks {
     private static final Duration MIN_CERTIFICATE_LIFETIME = Duration.ofDays(90);
     private static final Duration NETWORK_TIMEOUT = Duration.ofSeconds(2);
     private static final int MIN_CONNECTION_COUNT = 10_000;
+    private static final List<Path> CONTAINER_MARKERS = List.of(Path.of("/.dockerenv"), Path.of("/run/.containerenv"));
 
     private final ClusterConfiguration cluster;
     private final NodeConfiguration node;
@@ -51,6 +53,7 @@ public final class HostChecks {
         HostChecks checks = new HostChecks(cluster, node);
         // First, because it selects the directory of the native libraries that the other checks load.
         checks.checkDisk();
+        checks.checkRuntimeDirectory();
         checks.checkCredentials();
         checks.checkClock();
         checks.checkProcessResources();
@@ -99,6 +102,28 @@ public final class HostChecks {
             findings.add(new Finding(Finding.Severity.ERROR, "disk", String.valueOf(e.getMessage())));
         } catch (IOException e) {
             findings.add(failUnless(false, "disk", e.toString(), "make data_directory writable for this user"));
+        }
+    }
+
+    private void checkRuntimeDirectory() throws IOException {
+        String subject = "runtime directory";
+        try {
+            RuntimeDirectory directory = RuntimeDirectory.selectDirectory(node);
+            directory.prepareDirectory();
+            Path path = directory.getPath();
+            String type = Files.getFileStore(path).type();
+            boolean isContainerMemory =
+                    path.startsWith("/dev/shm") && CONTAINER_MARKERS.stream().anyMatch(Files::exists);
+            findings.add(warnUnless(
+                    type.equals("tmpfs") && !isContainerMemory,
+                    subject,
+                    path + " on " + type,
+                    isContainerMemory
+                            ? "it ends with this container, so each restart counts as a reboot; mount the host's "
+                                    + RuntimeDirectory.SERVICE_PATH
+                            : "put runtime_directory on a tmpfs, which no backup or volume snapshot includes"));
+        } catch (ConfigurationException e) {
+            findings.add(new Finding(Finding.Severity.ERROR, subject, String.valueOf(e.getMessage())));
         }
     }
 

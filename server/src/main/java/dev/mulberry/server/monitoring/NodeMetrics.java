@@ -118,6 +118,10 @@ public final class NodeMetrics implements MultiCollector {
                         "awaiting_rollback_check",
                         "1 if it takes only cancels until the other sites answer",
                         replica -> toNumber(replica.awaitingRollbackCheck())),
+                createReplicaGauge(
+                        "awaiting_attestation",
+                        "1 if its group has no majority of verified disks",
+                        replica -> toNumber(replica.isAwaitingAttestation())),
                 createReplicaGauge("applied_index", "Last applied log index", replica ->
                         (double) replica.raft().appliedIndex()));
     }

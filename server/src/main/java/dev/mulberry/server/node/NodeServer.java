@@ -4,6 +4,7 @@ import dev.mulberry.clock.NtpSamples;
 import dev.mulberry.node.Node;
 import dev.mulberry.node.NodeConfig;
 import dev.mulberry.node.NodeRuntime;
+import dev.mulberry.node.recovery.ContinuityRecord;
 import dev.mulberry.node.runtime.Counters;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeId;
@@ -33,7 +34,12 @@ public final class NodeServer {
     private final ClientListener clients;
 
     /** Recovers the node from {@code fileSystem}, which blocks. Nothing runs until {@link #startThreads}. */
-    public NodeServer(NodeConfig config, FileSystem fileSystem, NodeTls tls, ServerEnvironment environment)
+    public NodeServer(
+            NodeConfig config,
+            FileSystem fileSystem,
+            ContinuityRecord continuity,
+            NodeTls tls,
+            ServerEnvironment environment)
             throws IOException {
         this.environment = environment;
         this.tls = tls;
@@ -45,7 +51,7 @@ public final class NodeServer {
                 environment.timeSource(),
                 Sockets.createIoHandlerFactory(),
                 environment.failureHandler());
-        node = new Node(config, fileSystem, new ThreadRuntime());
+        node = new Node(config, fileSystem, continuity, new ThreadRuntime());
         node.getContext().setOtherSiteAddresses(environment.peerDirectory()::getOtherSiteAddresses);
         Counters counters = node.getContext().getCounters();
         logWriter = new LogWriter(node.getWriteAheadLog(), counters, environment.failureHandler());

@@ -47,6 +47,10 @@ public final class Posix {
         throw new IOException("cannot execute " + command.getFirst());
     }
 
+    public static int getEffectiveUserId() {
+        return callFunction("geteuid", FunctionDescriptor.of(JAVA_INT));
+    }
+
     /** Wraps the body of a new thread, so that the thread and those that it starts yield to the loops. */
     public static Runnable withBackgroundPriority(Runnable threadBody) {
         return () -> {

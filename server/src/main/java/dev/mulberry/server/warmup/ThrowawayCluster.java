@@ -5,6 +5,7 @@ import dev.mulberry.clock.TimeSource;
 import dev.mulberry.node.Node;
 import dev.mulberry.node.NodeConfig;
 import dev.mulberry.node.identity.SiteIdentity;
+import dev.mulberry.node.recovery.ContinuityRecord;
 import dev.mulberry.node.reference.SecretHash;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.NodeSettings;
@@ -112,9 +113,11 @@ final class ThrowawayCluster implements PeerDirectory {
                     node.resources().backgroundApply(),
                     /* fastFailureDetection= */ false);
             FileSystem fileSystem = new MemoryFileSystem();
-            Node.bootstrap(fileSystem, node.nodeId(), SiteIdentity.UNRECORDED, getTopology(), settings);
+            ContinuityRecord continuity = ContinuityRecord.createInMemory();
+            Node.bootstrap(fileSystem, continuity, node.nodeId(), SiteIdentity.UNRECORDED, getTopology(), settings);
             NodeConfig config = new NodeConfig(node.nodeId(), getTopology(), settings, operatorHash);
-            NodeServer server = new NodeServer(config, fileSystem, NodeTls.read(configuration, node), environment);
+            NodeServer server =
+                    new NodeServer(config, fileSystem, continuity, NodeTls.read(configuration, node), environment);
             servers.add(server);
             if (node.resources().logIoUring()) {
                 // The compiler must see the real node's branches. A throwaway node never reads its log again.

@@ -34,6 +34,7 @@ public final class Cluster {
     private final Recorder recorder;
     private final Network network;
     private final Function<Shard, List<ShardService>> observerFactory;
+    private HostListener hostListener = HostListener.NONE;
     private int sessionCount;
 
     /** Creates bootstrapped, stopped nodes. {@code observerFactory} attaches the checkers to each shard replica. */
@@ -63,6 +64,11 @@ public final class Cluster {
         SiteIdentity identity =
                 SiteIdentity.generate(bootstrapCounts[site]++, new SplittableRandom(scheduler.getSeed()));
         getNodes(site).forEach(node -> node.bootstrap(identity));
+    }
+
+    /** Call it before any node starts. */
+    public void setHostListener(HostListener listener) {
+        hostListener = listener;
     }
 
     public ClusterSettings getSettings() {
@@ -133,6 +139,10 @@ public final class Cluster {
                         .forEach(status -> recorder.recordOccurrence("status", node, status));
             }
         }
+    }
+
+    HostListener getHostListener() {
+        return hostListener;
     }
 
     List<ShardService> createObservers(Shard shard) {

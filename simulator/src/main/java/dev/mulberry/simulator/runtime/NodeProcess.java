@@ -59,14 +59,15 @@ final class NodeProcess implements NodeRuntime {
         createLoops(LoopRole.SHARD, config.settings().shardLoopCount());
         createLoops(LoopRole.GATEWAY, config.settings().gatewayLoopCount());
         createLoops(LoopRole.CONTROL, 1);
-        node = new Node(config, host.getDisk(), this);
+        node = new Node(config, host.getDisk(), host.getContinuityRecord(), this);
         node.getContext()
                 .setOtherSiteAddresses(() -> SiteAddresses.formatSites(IntStream.range(
                                 0, config.topology().getSiteCount())
                         .filter(site -> site != host.getSite())
                         .mapToObj(site -> List.of(InetSocketAddress.createUnresolved(NodeId.formatSiteName(site), 1)))
                         .toList()));
-        node.getWriteAheadLog().setWriterWakeup(new SimulatedLogWriter(this, node.getWriteAheadLog())::wake);
+        node.getWriteAheadLog()
+                .setWriterWakeup(new SimulatedLogWriter(this, node.getWriteAheadLog(), host.getProvenance())::wake);
         loopsByRole.values().forEach(loops -> loops.forEach(SimulatedLoop::wake));
         if (cluster.getSettings().hasNtp()) {
             sampleNtpServer();

@@ -7,11 +7,13 @@ import java.io.IOException;
 final class SimulatedLogWriter {
     private final NodeProcess process;
     private final WriteAheadLog log;
+    private final DiskProvenance provenance;
     private boolean isBusy;
 
-    SimulatedLogWriter(NodeProcess process, WriteAheadLog log) {
+    SimulatedLogWriter(NodeProcess process, WriteAheadLog log, DiskProvenance provenance) {
         this.process = process;
         this.log = log;
+        this.provenance = provenance;
     }
 
     void wake() {
@@ -26,6 +28,7 @@ final class SimulatedLogWriter {
         if (isBusy) {
             process.scheduleDiskAccess(() -> {
                 log.syncBatch();
+                provenance.recordSync(log.getNextBatchNumber());
                 writeBatch();
             });
         }

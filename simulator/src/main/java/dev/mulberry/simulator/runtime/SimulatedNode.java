@@ -2,12 +2,18 @@ package dev.mulberry.simulator.runtime;
 
 import dev.mulberry.node.Node;
 import dev.mulberry.node.NodeConfig;
+import dev.mulberry.node.control.ControlLoop;
 import dev.mulberry.node.identity.SiteIdentity;
+import dev.mulberry.node.placement.AttestCommand;
+import dev.mulberry.node.recovery.ContinuityRecord;
 import dev.mulberry.node.replica.ReplicaHost;
+import dev.mulberry.node.replica.ReplicaStatus;
+import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.node.shard.Shard;
+import dev.mulberry.raft.RaftGroup;
 import dev.mulberry.storage.file.MemoryFileSystem;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedNode {
     public static final Duration NORMAL_DISK_LATENCY = Duration.ofNanos(300_000);
 
+    private static final Duration ATTESTATION_INTERVAL = Duration.ofMillis(100);
+
     private final SortedMap<Integer, Shard> shardsById = new TreeMap<>();
     private final List<ReplacedHost> replacedHosts = new ArrayList<>();
     private final Cluster cluster;
@@ -36,6 +44,9 @@ public final class SimulatedNode {
 
     private NodeConfig config;
     private MemoryFileSystem disk = new MemoryFileSystem();
+    private DiskProvenance provenance = new DiskProvenance();
+    private ContinuityRecord continuity = ContinuityRecord.createInMemory();
+    private int attestationHoldCount;
     private long diskLatencyNanos = NORMAL_DISK_LATENCY.toNanos();
     private boolean isDiskHung;
     private boolean isArchiveHung;
@@ -89,11 +100,28 @@ public final class SimulatedNode {
         return Objects.requireNonNull(shardsById.get(shardId), () -> this + " is not running");
     }
 
+    /** Returns the running process's replica of a shard or of the control group. */
+    public RaftGroup getRaftGroup(int group) {
+        return group == Topology.CONTROL_GROUP
+                ? getControlLoop().getControlReplica().getRaftGroup()
+                : getShard(group).getRaftGroup();
+    }
+
+    public int[] getGroups() {
+        return config.topology().getGroups();
+    }
+
+    public boolean hasRunningReplacedHost() {
+        return replacedHosts.stream().anyMatch(ReplacedHost::isRunning);
+    }
+
     /** Gives a stopped node the disk of a newly created site. */
     public void bootstrap(SiteIdentity identity) {
         replaceDisk(new MemoryFileSystem());
+        provenance = new DiskProvenance();
+        cluster.getHostListener().onBootstrap(this);
         try {
-            Node.bootstrap(disk, getId(), identity, config.topology(), config.settings());
+            Node.bootstrap(disk, continuity, getId(), identity, config.topology(), config.settings());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -116,7 +144,7 @@ public final class SimulatedNode {
         }
         cluster.getRecorder().recordOccurrence("process.started", this);
         // A replaced host shares the clock, and its monotonic time must not jump.
-        if (replacedHosts.stream().noneMatch(ReplacedHost::isRunning)) {
+        if (!hasRunningReplacedHost()) {
             clock.resetMonotonicOrigin();
         }
         try {
@@ -125,6 +153,13 @@ public final class SimulatedNode {
             stopOnDiskError(e);
         } catch (RuntimeException e) {
             throw new Violation("node " + this + " cannot start: " + e, e);
+        }
+        if (process != null) {
+            if (!provenance.recordStart(getNode().getWriteAheadLog().getNextBatchNumber(), getGroups())) {
+                cluster.getHostListener().onContinuityLost(this);
+            }
+            cluster.getHostListener().onProcessStarted(this);
+            scheduleAttestation(process);
         }
     }
 
@@ -155,6 +190,34 @@ public final class SimulatedNode {
     public void cutPower() {
         terminateProcess("process.lost_power");
         disk.losePower(cluster.getScheduler().getRandom());
+        clearContinuityRecord();
+    }
+
+    /** Kills the process and erases the continuity record. The disk loses nothing, and the node stays down. */
+    public void reboot() {
+        kill();
+        clearContinuityRecord();
+    }
+
+    /** Gives the node's part of {@code site attest}, whether or not it is true. */
+    public void attestDisk() {
+        Objects.requireNonNull(process, () -> this + " is not running")
+                .getLoopContext(Address.ofControl(getId()))
+                .addInput(() -> {
+                    var _ = getControlLoop()
+                            .callNode(
+                                    getId(),
+                                    Duration.ofSeconds(1),
+                                    AttestCommand.NAME,
+                                    getName(),
+                                    AttestCommand.SKIP_LOST_LOGS);
+                });
+    }
+
+    /** Keeps the operator away, who otherwise attests a node that asks for it as soon as that is true. */
+    public Fault withholdAttestation() {
+        attestationHoldCount++;
+        return () -> attestationHoldCount--;
     }
 
     /** Kills the process and installs another disk: an empty one, or an earlier {@link MemoryFileSystem#copy}. */
@@ -162,11 +225,36 @@ public final class SimulatedNode {
         copyArchive(disk, archiveBackup);
         kill();
         disk = replacement;
+        provenance = provenance.createSuccessor(getGroups());
+    }
+
+    /**
+     * Like {@link #replaceDisk}. The heal stops the node and puts its own disk back, unless another has been installed.
+     *
+     * @param isForeign whether {@code interimDisk} belongs to another incarnation of the site, so that nothing which the
+     *     node does on it outdates its own disk
+     */
+    public Fault swapDisk(MemoryFileSystem interimDisk, boolean isForeign) {
+        MemoryFileSystem ownDisk = disk;
+        DiskProvenance ownProvenance = provenance;
+        replaceDisk(interimDisk);
+        DiskProvenance interimProvenance = provenance;
+        return () -> {
+            if (isForeign || disk.equals(interimDisk)) {
+                replaceDisk(ownDisk);
+                provenance = ownProvenance;
+                if (!isForeign) {
+                    provenance.recordAbsence(interimProvenance);
+                }
+            }
+        };
     }
 
     /** Freezes the running process, and starts another with the same name on a new host with an empty disk. */
     public ReplacedHost replaceHost() {
         NodeProcess frozen = Objects.requireNonNull(process, () -> this + " is not running");
+        recordProcessEnd();
+        clearContinuityRecord();
         frozen.setPaused(true);
         frozen.markHostReplaced();
         process = null;
@@ -235,6 +323,14 @@ public final class SimulatedNode {
         return process;
     }
 
+    ContinuityRecord getContinuityRecord() {
+        return continuity;
+    }
+
+    DiskProvenance getProvenance() {
+        return provenance;
+    }
+
     long getDiskLatencyNanos() {
         return diskLatencyNanos;
     }
@@ -264,6 +360,51 @@ public final class SimulatedNode {
         kill();
     }
 
+    private ControlLoop getControlLoop() {
+        return (ControlLoop) getNode().getLoop(Address.ofControl(getId()));
+    }
+
+    private void clearContinuityRecord() {
+        continuity = ContinuityRecord.createInMemory();
+        cluster.getHostListener().onContinuityLost(this);
+    }
+
+    private void scheduleAttestation(NodeProcess current) {
+        current.scheduleAt(cluster.getScheduler().getNowNanos() + ATTESTATION_INTERVAL.toNanos(), () -> {
+            if (current.equals(process)) {
+                attestIfTrue();
+                scheduleAttestation(current);
+            }
+        });
+    }
+
+    private void attestIfTrue() {
+        updateProvenance();
+        List<ReplicaStatus> replicas = getNode().getReplicaStatuses().getStatuses();
+        if (attestationHoldCount == 0
+                && replicas.stream()
+                        .anyMatch(replica -> replica.isAwaitingAttestation()
+                                && !replica.raft().logLost())
+                && replicas.stream()
+                        .filter(replica -> replica.raft().waitReason().isEndedByAttestation()
+                                && !replica.raft().logLost())
+                        .noneMatch(replica -> provenance.isOutdated(replica.group()))) {
+            cluster.getRecorder().recordOccurrence("operator.attestation", this);
+            attestDisk();
+        }
+    }
+
+    private void updateProvenance() {
+        for (int group : getGroups()) {
+            provenance.recordReplica(group, getRaftGroup(group));
+        }
+    }
+
+    private void recordProcessEnd() {
+        updateProvenance();
+        cluster.getHostListener().onProcessEnding(this);
+    }
+
     private void setPaused(boolean paused) {
         if (process != null) {
             process.setPaused(paused);
@@ -280,6 +421,7 @@ public final class SimulatedNode {
     private void terminateProcess(String cause) {
         if (process != null) {
             cluster.getRecorder().recordOccurrence(cause, this);
+            recordProcessEnd();
             getCounters().forEach(cluster.getRecorder()::addCount);
             process.terminate();
             process = null;

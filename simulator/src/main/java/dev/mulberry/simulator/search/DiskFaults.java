@@ -128,16 +128,36 @@ final class DiskFaults {
 
     /** Starts {@code node} on a disk of another incarnation of its site. The heal puts its own disk back. */
     Fault mountForeignDisk(SimulatedNode node, MemoryFileSystem foreignDisk) {
-        MemoryFileSystem ownDisk = node.getDisk();
         foreignDiskCount++;
-        node.replaceDisk(foreignDisk);
+        Fault swap = node.swapDisk(foreignDisk, /* isForeign= */ true);
         node.start();
         return () -> {
-            node.replaceDisk(ownDisk);
+            swap.heal();
             node.healAll();
             discardBackups();
             foreignDiskCount--;
         };
+    }
+
+    /**
+     * Counts {@code nodes} as having lost data until the heal, so that no other disk of their site does. Returns null if
+     * one already has.
+     */
+    @Nullable
+    Fault reserveSite(List<SimulatedNode> nodes) {
+        damagedNodes.removeIf(node -> foreignDiskCount == 0 && hasCaughtUp(node));
+        int site = nodes.getFirst().getSite();
+        if (foreignDiskCount > 0 || damagedNodes.stream().anyMatch(node -> node.getSite() == site)) {
+            return null;
+        }
+        damagedNodes.addAll(nodes);
+        latentlyDamagedNodes.addAll(nodes);
+        return () -> nodes.forEach(latentlyDamagedNodes::remove);
+    }
+
+    /** Returns a number that changes whenever earlier backups become unusable. */
+    int getDiscardCount() {
+        return discardCount;
     }
 
     /** Forgets all backups. One of another incarnation would keep its node isolated for the rest of the run. */

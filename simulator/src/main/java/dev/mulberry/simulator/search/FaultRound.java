@@ -19,7 +19,9 @@ record FaultRound(Simulation simulation, RandomWorkload workload, RandomChoices 
         Duration phaseDuration = Duration.ofSeconds(random.nextInt(8) == 0 ? 10 : random.nextInt(2, 5));
         DiskFaults diskFaults = new DiskFaults(simulation, choices);
         OperatorFaults operatorFaults = new OperatorFaults(simulation, choices);
+        RestoreFaults restoreFaults = new RestoreFaults(simulation, choices, diskFaults);
         workload.start();
+        restoreFaults.startFormerMembers();
         if (random.nextBoolean()) {
             operatorFaults.changePolicy();
         }
@@ -28,6 +30,7 @@ record FaultRound(Simulation simulation, RandomWorkload workload, RandomChoices 
         SiteLoss siteLoss = losesSite ? new SiteLoss(simulation, choices, diskFaults) : null;
         List<FaultKind> kinds = Stream.of(
                         diskFaults.listKinds(),
+                        restoreFaults.listKinds(),
                         new ProcessFaults(simulation, choices).listKinds(),
                         new NetworkFaults(simulation, choices).listKinds(),
                         new ClockFaults(simulation, choices).listKinds(),
@@ -45,6 +48,7 @@ record FaultRound(Simulation simulation, RandomWorkload workload, RandomChoices 
         }
         simulation.runFor(phaseDuration);
         faults.stop();
+        restoreFaults.stop();
         workload.stop();
         simulation.healAndVerify();
     }

@@ -31,6 +31,7 @@ final class SiteLoss {
     /** Long enough for a healthy site to commit everything that is in its backups. */
     private static final Duration BACKUP_COMMIT_TIME = Duration.ofMillis(100);
 
+    private static final Duration ATTESTATION_DELAY = Duration.ofMillis(500);
     private static final int MAX_RETIREMENT_SECONDS = 10;
     private static final String IDENTITY_PATH = "site-identity";
 
@@ -89,10 +90,8 @@ final class SiteLoss {
         diskFaults.discardBackups();
         if (choice == 0) {
             recorder.recordOccurrence("fault.site_retired_while_running", siteName);
-        } else if (choice == 1 && isRollbackDetectable()) {
-            recorder.recordOccurrence("fault.site_rolled_back", siteName);
-            backups.forEach(SimulatedNode::replaceDisk);
-            backups.keySet().forEach(SimulatedNode::start);
+        } else if (choice == 1) {
+            rollBackSite();
         } else {
             recorder.recordOccurrence("fault.site_destroyed", siteName);
             backups.keySet().forEach(node -> node.replaceDisk(new MemoryFileSystem()));
@@ -102,7 +101,22 @@ final class SiteLoss {
         }
     }
 
-    /** A rollback that loses only events which no other site has is the loss of a site that nobody can notice. */
+    /** If the other sites can tell, the operator may also give a false attestation. */
+    private void rollBackSite() {
+        recorder.recordOccurrence("fault.site_rolled_back", siteName);
+        backups.forEach(SimulatedNode::replaceDisk);
+        if (choices.getRandom().nextInt(4) > 0) {
+            backups.keySet().forEach(SimulatedNode::reboot);
+        }
+        backups.keySet().forEach(SimulatedNode::start);
+        if (isRollbackDetectable()) {
+            recorder.recordOccurrence("fault.false_attestation", siteName);
+            simulation.runFor(ATTESTATION_DELAY);
+            backups.keySet().stream().filter(SimulatedNode::isRunning).forEach(SimulatedNode::attestDisk);
+        }
+    }
+
+    /** Returns whether another site holds a lost event of every shard. */
     private boolean isRollbackDetectable() {
         CommittedLogs logs = simulation.getCommittedLogs();
         long shardCount = logs.getEvents().stream()

@@ -13,7 +13,8 @@ import dev.mulberry.storage.file.MemoryFileSystem;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes a1 to a3 are replaced by a4 to a6, and then start on old disks with a cluster file that lacks the new nodes. */
 class FormerMemberScenarioTest extends Scenario {
@@ -29,17 +30,17 @@ class FormerMemberScenarioTest extends Scenario {
     }
 
     @Test
-    void otherSitesKeepASecondGroupFromFilling() {
-        replaceAndRestoreMembers(ClusterSettings.DEFAULT.withNodeCounts(6, 3, 3));
+    void formerMembersElectNoLeaderAlthoughOnlyTheyReachTheOtherSites() {
+        replaceAndRestoreMembers(ClusterSettings.DEFAULT.withNodeCounts(6, 3, 3), /* isRebooted= */ true);
         dropMessages(Links.between("a4 a5 a6", "b c"));
         runForMillis(5000);
 
-        assertThat(formerMembers).noneMatch(FormerMemberScenarioTest::acceptsOrders);
+        assertThat(listLedGroups(formerMembers)).isEmpty();
     }
 
     @Test
-    void secondGroupWithAHigherTermDoesNotTakeTheLinksOfTheCurrentOne() {
-        replaceAndRestoreMembers(ClusterSettings.DEFAULT.withNodeCounts(6, 3, 3));
+    void restartsOfFormerMembersDoNotTakeTheLinksOfTheCurrentOnes() {
+        replaceAndRestoreMembers(ClusterSettings.DEFAULT.withNodeCounts(6, 3, 3), /* isRebooted= */ true);
         for (int restartCount = 0; restartCount < 6; restartCount++) {
             formerMembers.forEach(SimulatedNode::kill);
             formerMembers.forEach(SimulatedNode::start);
@@ -49,21 +50,20 @@ class FormerMemberScenarioTest extends Scenario {
         assertThat(getEngine("b").isReachable(NodeId.parseSiteName("a"))).isTrue();
     }
 
-    @Test
-    @ExpectedToFail("with one site, the former members receive no message that a restart of the whole site would lack")
-    void onlySiteFormsNoSecondGroup() {
-        replaceAndRestoreMembers(ClusterSettings.DEFAULT.withNodeCounts(6));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlySiteFormsNoSecondGroup(boolean isRebooted) {
+        replaceAndRestoreMembers(ClusterSettings.DEFAULT.withNodeCounts(6), isRebooted);
 
-        assertThat(formerMembers).noneMatch(FormerMemberScenarioTest::acceptsOrders);
+        assertThat(listLedGroups(formerMembers)).isEmpty();
     }
 
-    private void replaceAndRestoreMembers(ClusterSettings settings) {
+    private void replaceAndRestoreMembers(ClusterSettings settings, boolean isRebooted) {
         startCluster(new Simulation(settings, 1, null));
         formerMembers = simulation.getNodes("a").subList(0, 3);
         currentTopology = getNode("a1").getNode().getContext().getTopology();
         runForMillis(2000);
-        List<MemoryFileSystem> backups =
-                formerMembers.stream().map(node -> node.getDisk().copy()).toList();
+        List<MemoryFileSystem> backups = copyDisks(formerMembers);
         runForMillis(10_000);
         for (SimulatedNode node : formerMembers) {
             runCommand("a", "node.remove", node.getName());
@@ -81,14 +81,8 @@ class FormerMemberScenarioTest extends Scenario {
                         .map(SimulatedNode::getId)
                         .toList());
         refusedConnections = dropMessages(Links.between("a1 a2 a3", "a4 a5 a6"));
-        formerMembers.forEach(node -> node.replaceDisk(backups.get(formerMembers.indexOf(node))));
         formerMembers.forEach(node -> node.setTopology(oldTopology));
-        formerMembers.forEach(SimulatedNode::start);
+        restoreDisks(formerMembers, backups, isRebooted);
         runForMillis(5000);
-    }
-
-    private static boolean acceptsOrders(SimulatedNode node) {
-        return node.getNode().getReplicaStatuses().getStatuses().stream()
-                .anyMatch(status -> status.group() == 0 && status.leader() && !status.awaitingRollbackCheck());
     }
 }

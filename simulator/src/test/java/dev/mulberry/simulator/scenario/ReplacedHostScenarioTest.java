@@ -148,6 +148,7 @@ class ReplacedHostScenarioTest extends Scenario {
             // The checks after the test need a site that recovers.
             restartOnDisk(getNode("c3"), new MemoryFileSystem());
         }
+        attestSite("c");
         assertThat(identity).isEqualTo(SiteIdentity.UNKNOWN);
     }
 }

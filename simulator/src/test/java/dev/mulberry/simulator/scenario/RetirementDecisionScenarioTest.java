@@ -87,7 +87,9 @@ class RetirementDecisionScenarioTest extends Scenario {
         nodes.forEach(node -> node.replaceDisk(oldDisks.get(nodes.indexOf(node))));
         Fault shardCut = dropMessages(Links.oneWay("a c", "b")
                 .and(message -> !isLeaderAnswered && Address.getRole(message.destination()) == LoopRole.SHARD));
+        nodes.forEach(SimulatedNode::reboot);
         nodes.forEach(SimulatedNode::start);
+        attestSite("b");
         runForMillis(4000);
 
         assertThatThrownBy(() -> simulation.awaitResult(sendRetireCommand(operatorSite, "c")))

@@ -13,56 +13,38 @@ import dev.mulberry.simulator.workload.SimulatedClient;
 import dev.mulberry.storage.file.MemoryFileSystem;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** All replicas of a shard of site c start on backups that lack one start, while another node of that site keeps running. */
+/** All replicas of a shard of site c start on backups, while another node of that site keeps running. */
 class RollbackBesideRunningNodeScenarioTest extends Scenario {
-    @Test
-    void rollbackIsDetectedIfTheRemovedNodeRestartsToo() {
-        restoreNodesAndAssertRollback(4);
-    }
-
-    @Test
-    void rollbackIsDetectedWhileTheRemovedNodeKeepsRunning() {
-        restoreNodesAndAssertRollback(3);
-    }
-
-    @Test
-    void rollbackIsDetectedWhileAMemberOfOtherShardsKeepsRunning() {
-        restoreOtherNodesAndAssertRollback("c4");
-    }
-
-    @Test
-    @ExpectedToFail("the running voter repairs the control group, which alone holds the start count")
-    void rollbackIsDetectedWhileAVoterOfTheControlGroupKeepsRunning() {
-        restoreOtherNodesAndAssertRollback("c1");
-    }
-
     /** The control group and shard 0 are on c1 to c3, and shard 1 is on c2 to c4. */
-    private void restoreOtherNodesAndAssertRollback(String runningNodeName) {
-        startClusterWithFourthNode(2);
-        List<SimulatedNode> nodes = listOtherNodes(runningNodeName);
-        List<MemoryFileSystem> backups = copyDisksAndRestartSite(nodes);
-
-        restoreDisks(nodes, backups);
-
-        assertRollbackAndRetireSite();
-    }
-
-    @Test
-    void startCountIsComparedWhileANodeOutsideTheControlGroupKeepsRunning() {
+    @ParameterizedTest
+    @CsvSource({"c1, false", "c1, true", "c4, false", "c4, true"})
+    void noGroupLeadsWhileAVoterOfOtherGroupsKeepsRunning(String runningNodeName, boolean isRebooted) {
         startClusterWithFourthNode(2);
         dropEventsOfSiteC();
-        List<SimulatedNode> nodes = listOtherNodes("c4");
-        List<MemoryFileSystem> backups = copyDisksAndRestartSite(nodes);
 
-        restoreDisks(nodes, backups);
+        restoreOtherNodes(runningNodeName, isRebooted);
 
-        assertRollbackAndRetireSite();
+        assertNoLeaderAndRetireSite();
     }
 
     @Test
-    void startCountIsComparedWhileANodeThatMissedItsRemovalKeepsRunning() {
+    void noGroupLeadsWhileARemovedNodeKeepsRunning() {
+        startClusterWithFourthNode(1);
+        runCommand("c", "node.remove", "c4");
+        runForMillis(15_000);
+        dropEventsOfSiteC();
+
+        restoreOtherNodes("c4", /* isRebooted= */ true);
+
+        assertNoLeaderAndRetireSite();
+    }
+
+    @Test
+    void noGroupLeadsWhileANodeThatMissedItsRemovalKeepsRunning() {
         startClusterWithFourthNode(1);
         Fault cut = dropMessages(Links.around("c1"));
         runForMillis(3000);
@@ -71,28 +53,36 @@ class RollbackBesideRunningNodeScenarioTest extends Scenario {
         dropEventsOfSiteC();
         dropMessages(selectRaftAround("c1"));
         cut.heal();
-        List<SimulatedNode> nodes = listOtherNodes("c1");
-        List<MemoryFileSystem> backups = copyDisks(nodes);
-        restoreDisks(nodes, copyDisks(nodes));
 
-        restoreDisks(nodes, backups);
+        restoreOtherNodes("c1", /* isRebooted= */ true);
 
-        assertRollbackAndRetireSite();
+        assertNoLeaderAndRetireSite();
     }
 
-    private void restoreNodesAndAssertRollback(int restoredNodeCount) {
-        startClusterWithFourthNode(1);
-        runCommand("c", "node.remove", "c4");
-        runForMillis(15_000);
-        dropEventsOfSiteC();
-        List<SimulatedNode> nodes = simulation.getNodes("c").subList(0, restoredNodeCount);
-        restoreDisks(nodes, copyDisksAndRestartSite(nodes));
-        assertRollbackAndRetireSite();
+    @ParameterizedTest
+    @ValueSource(strings = {"c1", "c4"})
+    void otherSitesExposeAFalseAttestation(String runningNodeName) {
+        startClusterWithFourthNode(2);
+        List<SimulatedNode> nodes = listOtherNodes(runningNodeName);
+        List<MemoryFileSystem> backups = copyDisks(nodes);
+        postOffers();
+        restoreDisks(nodes, backups, /* isRebooted= */ true);
+
+        attestSite("c");
+        runForMillis(8000);
+
+        String status = runCommand("b", "status");
+        retireSiteC();
+        assertThat(status).contains("Restore the current disks");
     }
 
     private void startClusterWithFourthNode(int shardCount) {
         startCluster(
                 new Simulation(ClusterSettings.DEFAULT.withNodeCounts(3, 3, 4).withShardCount(shardCount), 1, null));
+        postOffers();
+    }
+
+    private void postOffers() {
         SimulatedClient dealer = connectDealer("a");
         for (Instrument instrument : simulation.getInstruments()) {
             simulation.awaitOutcome(dealer.send(id -> Post.offer(id, instrument, SimulatedClient.DEFAULT_PRICE, 300)));
@@ -100,7 +90,7 @@ class RollbackBesideRunningNodeScenarioTest extends Scenario {
         runForMillis(2000);
     }
 
-    /** Leaves the start count as the only evidence of a later start. */
+    /** Leaves the other sites without evidence of a rollback. */
     private void dropEventsOfSiteC() {
         dropMessages(Links.oneWay("c", "a b").and(Scenario::isEventBatch));
     }
@@ -111,28 +101,23 @@ class RollbackBesideRunningNodeScenarioTest extends Scenario {
                 .toList();
     }
 
-    private static List<MemoryFileSystem> copyDisks(List<SimulatedNode> nodes) {
-        return nodes.stream().map(node -> node.getDisk().copy()).toList();
-    }
-
-    private List<MemoryFileSystem> copyDisksAndRestartSite(List<SimulatedNode> nodes) {
+    private void restoreOtherNodes(String runningNodeName, boolean isRebooted) {
+        List<SimulatedNode> nodes = listOtherNodes(runningNodeName);
         List<MemoryFileSystem> backups = copyDisks(nodes);
-        cyclePower("c");
-        runForMillis(5000);
-        return backups;
-    }
-
-    private void restoreDisks(List<SimulatedNode> nodes, List<MemoryFileSystem> disks) {
-        nodes.forEach(node -> node.replaceDisk(disks.get(nodes.indexOf(node))));
-        nodes.forEach(SimulatedNode::start);
+        postOffers();
+        restoreDisks(nodes, backups, isRebooted);
         runForMillis(8000);
     }
 
-    private void assertRollbackAndRetireSite() {
-        String status = runCommand("b", "status");
+    private void assertNoLeaderAndRetireSite() {
+        List<Integer> ledGroups = listLedGroups(simulation.getNodes("c"));
+        retireSiteC();
+        assertThat(ledGroups).isEmpty();
+    }
+
+    private void retireSiteC() {
         destroySite("c");
         runForMillis(3000);
         runCommand("a", "site.retire", "c");
-        assertThat(status).contains("Restore the current disks");
     }
 }

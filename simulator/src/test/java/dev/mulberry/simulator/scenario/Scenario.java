@@ -11,12 +11,14 @@ import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.control.ClusterStatus;
 import dev.mulberry.node.control.ControlJson;
 import dev.mulberry.node.control.codec.ChangeBatchDecoder;
+import dev.mulberry.node.replica.ReplicaStatus;
 import dev.mulberry.node.runtime.MessageHeaders;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shipping.codec.EventBatchDecoder;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.TimeInForce;
 import dev.mulberry.raft.RaftGroup;
+import dev.mulberry.raft.RaftStatus;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.check.CommittedEvent;
 import dev.mulberry.simulator.check.TrackedRequest;
@@ -198,6 +200,33 @@ abstract class Scenario {
     final void cyclePower(String site) {
         simulation.getNodes(site).forEach(SimulatedNode::cutPower);
         simulation.getNodes(site).forEach(SimulatedNode::start);
+    }
+
+    /** Gives {@code site attest}, whether or not it is true, once the restarted nodes have asked each other. */
+    final void attestSite(String site) {
+        runForMillis(700);
+        simulation.getNodes(site).stream().filter(SimulatedNode::isRunning).forEach(SimulatedNode::attestDisk);
+    }
+
+    static List<MemoryFileSystem> copyDisks(List<SimulatedNode> nodes) {
+        return nodes.stream().map(node -> node.getDisk().copy()).toList();
+    }
+
+    /** Restores whole volumes, which includes a reboot, or else only the directories. */
+    static void restoreDisks(List<SimulatedNode> nodes, List<MemoryFileSystem> disks, boolean isRebooted) {
+        nodes.forEach(node -> node.replaceDisk(disks.get(nodes.indexOf(node))));
+        if (isRebooted) {
+            nodes.forEach(SimulatedNode::reboot);
+        }
+        nodes.forEach(SimulatedNode::start);
+    }
+
+    static List<Integer> listLedGroups(List<SimulatedNode> nodes) {
+        return nodes.stream()
+                .flatMap(node -> node.getNode().getReplicaStatuses().getStatuses().stream())
+                .filter(status -> status.raft().role() == RaftStatus.RoleName.LEADER)
+                .map(ReplicaStatus::group)
+                .toList();
     }
 
     final void destroySite(String site) {

@@ -42,6 +42,7 @@ class SiteIdentityScenarioTest extends Scenario {
         assertThat(nodes).noneMatch(node -> node.getNode().isReady());
         assertThat(nodes).noneMatch(node -> node.getShard(0).getEngine().isAdmitted(SITE_C, 1));
         nodes.forEach(node -> restartOnDisk(node, currentDisks.get(nodes.indexOf(node))));
+        attestSite("c");
     }
 
     @Test
@@ -61,6 +62,7 @@ class SiteIdentityScenarioTest extends Scenario {
         assertThat(getIdentity("c2")).isEqualTo(getIdentity("c3"));
         assertThat(runCommand("a", "status")).contains("its data directory belongs to incarnation 0");
         restartOnDisk(getNode("c1"), currentDisk);
+        attestSite("c");
     }
 
     @ParameterizedTest

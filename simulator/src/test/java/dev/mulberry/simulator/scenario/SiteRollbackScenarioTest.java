@@ -12,20 +12,18 @@ import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
-import dev.mulberry.simulator.runtime.Message;
 import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import dev.mulberry.storage.file.MemoryFileSystem;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** All nodes of a site start on backups. */
+/** All nodes of a site start on backups. They elect no leader, and the other sites expose most false attestations. */
 class SiteRollbackScenarioTest extends Scenario {
     @Test
     void idleShardOfARolledBackSiteLogsNothingSoThatTheCurrentDisksRepairTheSite() {
@@ -55,95 +53,50 @@ class SiteRollbackScenarioTest extends Scenario {
         restartSiteC(currentDisks);
     }
 
+    /** No remaining disk has a trace of the lost fill, so after a reboot the restore looks like a power loss. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void backupFromBeforeTheLastStartFillsNothingAlthoughNoLostEventReachedAnotherSite(boolean isOneLinkCut) {
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void backupElectsNoLeaderAlthoughNoLostEventReachedAnotherSite(boolean isRebooted, boolean isRestartedAfterBackup) {
         startCluster();
         postOffer(connectDealer("a"), 300);
         runForMillis(2000);
         List<MemoryFileSystem> backups = copyDisksOfSiteC();
+        if (isRestartedAfterBackup) {
+            cyclePower("c");
+            simulation.awaitReadiness();
+        }
+        SimulatedClient trader = connectTrader("c");
+        Fault cut = dropMessages(Links.around("c"));
+        assertThat(buyLocally(trader, 5)).isEqualTo(5);
+        List<MemoryFileSystem> currentDisks = copyDisksOfSiteC();
+
+        restoreDisks(simulation.getNodes("c"), backups, isRebooted);
+        cut.heal();
+        assertSiteCElectsNoLeader();
         cyclePower("c");
+        assertSiteCElectsNoLeader();
+
+        restartSiteC(currentDisks);
         simulation.awaitReadiness();
-        SimulatedClient trader = connectTrader("c");
-        Fault cut = dropMessages(Links.around("c"));
-        assertThat(buyLocally(trader, 5)).isEqualTo(5);
-        trader.moveToSite("a", MovePolicy.ACCEPT_OLDER_STATE);
+        assertThat(buyLocally(connectTrader("c"), 100)).isEqualTo(95);
+    }
+
+    @Test
+    void attestationIsRefusedForBackupsThatStartedWithinTheSameBoot() {
+        startCluster();
+        List<MemoryFileSystem> backups = copyDisksOfSiteC();
+        postOffer(connectDealer("a"), 300);
         List<MemoryFileSystem> currentDisks = copyDisksOfSiteC();
 
-        restartSiteC(backups);
-        cyclePower("a");
-        cyclePower("b");
-        dropMessages(Links.between("a", "c").and(_ -> isOneLinkCut));
-        cut.heal();
-        assertSiteCIsRolledBack();
-        cyclePower("c");
-        assertSiteCIsRolledBack();
+        restoreDisks(simulation.getNodes("c"), backups, /* isRebooted= */ false);
+        attestSite("c");
 
+        assertSiteCElectsNoLeader();
+        assertThat(runCommand("b", "status")).contains("restored logs").doesNotContain("site attest");
         restartSiteC(currentDisks);
     }
 
     @Test
-    void backupOfAnIdleSiteFillsNothingAlthoughNoLostFillReachedAnotherSite() {
-        startCluster();
-        postOffer(connectDealer("a"), 300);
-        runForMillis(2000);
-        List<MemoryFileSystem> backups = copyDisksOfSiteC();
-        runForMillis(300_000);
-        SimulatedClient trader = connectTrader("c");
-        Fault cut = dropMessages(Links.around("c"));
-        assertThat(buyLocally(trader, 5)).isEqualTo(5);
-        trader.moveToSite("a", MovePolicy.ACCEPT_OLDER_STATE);
-        List<MemoryFileSystem> currentDisks = copyDisksOfSiteC();
-
-        restartSiteC(backups);
-        cut.heal();
-        assertSiteCIsRolledBack();
-
-        restartSiteC(currentDisks);
-    }
-
-    @Test
-    void restartedSiteFillsNothingUntilTheOtherSitesHaveRecordedItsStart() {
-        startCluster();
-        postOffer(connectDealer("a"), 300);
-        Fault cut = dropMessages(Links.oneWay("c", "a b").and(Scenario::isChangeBatch));
-
-        cyclePower("c");
-        runForMillis(4000);
-        SimulatedClient trader = connectTrader("c");
-        assertThat(buyLocally(trader, 5)).isZero();
-
-        cut.heal();
-        runForMillis(2000);
-        assertThat(buyLocally(trader, 5)).isEqualTo(5);
-    }
-
-    /** No remaining disk has a trace of the lost fill, so the restore looks like a power loss at the time of the backup. */
-    @Test
-    @ExpectedToFail
-    void backupFromJustBeforeACutIsDetectedAlthoughNoLostEventReachedAnotherSite() {
-        startCluster();
-        postOffer(connectDealer("a"), 300);
-        runForMillis(2000);
-        SimulatedClient trader = connectTrader("c");
-        List<MemoryFileSystem> backups = copyDisksOfSiteC();
-        Fault cut = dropMessages(Links.around("c"));
-        assertThat(buyLocally(trader, 5)).isEqualTo(5);
-
-        restartSiteC(backups);
-        cut.heal();
-        runForMillis(2000);
-
-        String status = runCommand("a", "status");
-        destroySite("c");
-        runForMillis(3000);
-        runCommand("a", "site.retire", "c");
-
-        assertThat(status).contains("Restore the current disks");
-    }
-
-    @Test
-    @ExpectedToFail("The result of the rollback check outlives the backups in the nodes that keep running")
     void siteFillsAfterItsCurrentDisksAreRestoredInTurn() {
         startCluster();
         postOffer(connectDealer("a"), 300);
@@ -152,19 +105,17 @@ class SiteRollbackScenarioTest extends Scenario {
         cyclePower("c");
         runForMillis(5000);
         List<MemoryFileSystem> currentDisks = copyDisksOfSiteC();
-        restartSiteC(backups);
-        assertSiteCIsRolledBack();
+        restoreDisks(simulation.getNodes("c"), backups, /* isRebooted= */ true);
+        assertSiteCElectsNoLeader();
 
         for (int index = 0; index < currentDisks.size(); index++) {
-            SimulatedNode node = simulation.getNodes("c").get(index);
-            node.replaceDisk(currentDisks.get(index));
-            node.start();
+            restartOnDisk(simulation.getNodes("c").get(index), currentDisks.get(index));
             runForMillis(3000);
         }
-        long filledQuantity = buyLocally(connectTrader("c"), 5);
-        cyclePower("c");
+        attestSite("c");
+        simulation.awaitReadiness();
 
-        assertThat(filledQuantity).isEqualTo(5);
+        assertThat(buyLocally(connectTrader("c"), 5)).isEqualTo(5);
     }
 
     @Test
@@ -194,7 +145,9 @@ class SiteRollbackScenarioTest extends Scenario {
         }
 
         backupsByNode.forEach(SimulatedNode::replaceDisk);
+        backupsByNode.keySet().forEach(SimulatedNode::reboot);
         backupsByNode.keySet().forEach(SimulatedNode::start);
+        simulation.getLiveSiteNames().forEach(this::attestSite);
         runForMillis(5000);
 
         assertThat(listProblems()).isEmpty();
@@ -242,60 +195,19 @@ class SiteRollbackScenarioTest extends Scenario {
         restartSiteC(currentDisks);
     }
 
-    @Test
-    void backupFromBeforeTheLastStartFillsNothingAlthoughNoOtherSiteReportsStartCounts() {
-        startCluster();
-        postOffer(connectDealer("a"), 300);
-        runForMillis(2000);
-        dropMessages(message -> {
-            renameStartCountCommand(message);
-            return false;
-        });
-        List<MemoryFileSystem> backups = copyDisksOfSiteC();
-        cyclePower("c");
-        simulation.awaitReadiness();
-        runForMillis(500);
-        SimulatedClient trader = connectTrader("c");
-        Fault cut = dropMessages(Links.around("c"));
-        assertThat(buyLocally(trader, 5)).isEqualTo(5);
-        trader.moveToSite("a", MovePolicy.ACCEPT_OLDER_STATE);
-        List<MemoryFileSystem> currentDisks = copyDisksOfSiteC();
-
-        restartSiteC(backups);
-        Fault changeLoss = dropMessages(Links.oneWay("a b", "c").and(Scenario::isChangeBatch));
-        cut.heal();
-        runForMillis(3000);
-        changeLoss.heal();
-
-        assertSiteCIsRolledBack();
-        restartSiteC(currentDisks);
-        simulation.awaitReadiness();
-    }
-
-    /** Makes the recipient answer with {@code UNKNOWN_COMMAND}, as release 0.5.0 does. */
-    private static void renameStartCountCommand(Message message) {
-        UnsafeBuffer bytes = new UnsafeBuffer(message.bytes());
-        int offset = bytes.getStringWithoutLengthAscii(0, bytes.capacity()).indexOf("rollback.start_count");
-        if (offset >= 0) {
-            bytes.putByte(offset, (byte) '_');
-        }
-    }
-
-    private void assertSiteCIsRolledBack() {
+    private void assertSiteCElectsNoLeader() {
         runForMillis(4000);
-        assertThat(runCommand("b", "status")).contains("Restore the current disks");
-        assertThat(buyLocally(connectTrader("c"), 5)).isZero();
+        assertThat(listLedGroups(simulation.getNodes("c"))).isEmpty();
+        assertThat(runCommand("b", "status")).contains("Site c takes no orders").containsIgnoringCase("put the");
     }
 
     private List<MemoryFileSystem> copyDisksOfSiteC() {
-        return simulation.getNodes("c").stream()
-                .map(node -> node.getDisk().copy())
-                .toList();
+        return copyDisks(simulation.getNodes("c"));
     }
 
+    /** The operator attests {@code disks}, even if they are backups. */
     private void restartSiteC(List<MemoryFileSystem> disks) {
-        List<SimulatedNode> nodes = simulation.getNodes("c");
-        nodes.forEach(node -> node.replaceDisk(disks.get(nodes.indexOf(node))));
-        nodes.forEach(SimulatedNode::start);
+        restoreDisks(simulation.getNodes("c"), disks, /* isRebooted= */ true);
+        attestSite("c");
     }
 }

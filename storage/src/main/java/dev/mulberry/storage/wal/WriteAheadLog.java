@@ -6,6 +6,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongConsumer;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -34,7 +35,7 @@ public final class WriteAheadLog implements Closeable {
     private final SegmentPins pins = new SegmentPins();
     private final int segmentCount;
     private final int segmentBytes;
-    private final boolean wasDamaged;
+    private boolean wasDamaged;
     private volatile Runnable writerWakeup = () -> {};
 
     // Owned by the writer.
@@ -46,6 +47,7 @@ public final class WriteAheadLog implements Closeable {
     private long segmentNumber;
     private long firstLiveSegmentNumber;
     private long batchNumber;
+    private LongConsumer syncListener = _ -> {};
     private WriterState state = WriterState.IDLE;
 
     /** The state is FAILED during each I/O call, so that any exception leaves it there. */
@@ -107,6 +109,25 @@ public final class WriteAheadLog implements Closeable {
      */
     public boolean wasDamaged() {
         return wasDamaged;
+    }
+
+    /** Durably sets {@link #wasDamaged}, on evidence from outside the log. Blocks, and precedes {@link #recordLoss}. */
+    public void markDamaged() throws IOException {
+        wasDamaged = true;
+        files.recordDamage(true);
+    }
+
+    /** Returns the number of the next batch. Numbers rise across restarts unless batches are lost. Writer only. */
+    public long getNextBatchNumber() {
+        return batchNumber;
+    }
+
+    /**
+     * Makes the writer pass {@link #getNextBatchNumber} to {@code listener} after each sync, and before any appender's
+     * durable position advances. Call it before the writer starts.
+     */
+    public void setSyncListener(LongConsumer listener) {
+        syncListener = listener;
     }
 
     /**
@@ -287,6 +308,7 @@ public final class WriteAheadLog implements Closeable {
     }
 
     private void publishDurablePositions() {
+        syncListener.accept(batchNumber);
         for (int i = 0; i < appenders.size(); i++) {
             appenders.get(i).publishDurablePosition();
         }

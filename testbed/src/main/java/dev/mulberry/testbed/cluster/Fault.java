@@ -17,6 +17,8 @@ public record Fault(Kind kind, String target, long value) {
     public enum Kind {
         /** Ends the process with SIGKILL. */
         KILL,
+        /** Also deletes the continuity record. The next start is attested, unless its disk was restored. */
+        REBOOT,
         /** Starts the process, after killing it if it runs. */
         RESTART,
         /** Kills the process if it runs, and empties its data directory. */

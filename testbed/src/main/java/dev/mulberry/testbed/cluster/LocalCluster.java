@@ -43,7 +43,8 @@ public final class LocalCluster implements AutoCloseable {
 
     /**
      * Starts the processes and returns without waiting for them. If the directory holds the data of an earlier cluster,
-     * that cluster restarts with its own cluster file; otherwise a new one is created.
+     * that cluster restarts with its own cluster file; otherwise a new one is created. After a reboot of this machine
+     * or an upgrade, the directory is taken to be current, and its nodes are attested.
      */
     public static LocalCluster start(LocalClusterOptions options) throws IOException {
         boolean isNew = !Files.exists(options.directory().resolve("data"));
@@ -117,11 +118,17 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    /** Prepares the empty data directory of a stopped node for {@code incarnation} of its site. */
+    public void bootstrapNode(String nodeName, int incarnation) throws IOException {
+        SupervisedNode.createProcess(configuration, nodeName).bootstrapNode(incarnation);
+    }
+
     /** Applies {@code fault} and returns when it is in effect. A restarted node is not yet ready at that point. */
     public void applyFault(Fault fault) {
         try {
             switch (fault.kind()) {
                 case KILL -> getTarget(fault).killProcess();
+                case REBOOT -> getTarget(fault).rebootHost();
                 case RESTART -> getTarget(fault).startProcess(false);
                 case WIPE -> getTarget(fault).wipeDisk();
                 case PAUSE -> getTarget(fault).pauseProcess();

@@ -2,7 +2,10 @@ package dev.mulberry.testbed.cluster;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.server.JavaCommand;
 import dev.mulberry.server.config.ClusterConfiguration;
+import dev.mulberry.server.config.NodeConfiguration;
+import dev.mulberry.server.continuity.RuntimeDirectory;
 import dev.mulberry.server.tls.ClusterCredentials;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -31,7 +34,16 @@ final class LocalClusterFile {
     /** More spinning loops make smaller batches and slow each other down; see journal/measurements/one-site-throughput.md. */
     private static final int MAX_CORES_PER_NODE = 5;
 
+    /** The records are deleted with the cluster's directory, but are no part of a data directory. */
+    private static final String RUNTIME_DIRECTORY_NAME = "runtime";
+
     private LocalClusterFile() {}
+
+    static RuntimeDirectory getRuntimeDirectory(ClusterConfiguration cluster, NodeConfiguration node)
+            throws IOException {
+        return new RuntimeDirectory(
+                node.runtimeDirectory().orElse(cluster.file().resolveSibling(RUNTIME_DIRECTORY_NAME)));
+    }
 
     static ClusterConfiguration writeFiles(LocalClusterOptions options) throws IOException {
         ClusterConfiguration configuration = writeClusterFile(options, Map.of());
@@ -89,6 +101,10 @@ final class LocalClusterFile {
                 Integer.toString(Math.clamp(memoryMebibytes / 2 / shareCount, 384, maxHeapMebibytes)),
                 "log_mib",
                 coreCount == 1 ? "64" : "1024"));
+        // An earlier release refuses the key, which only a node that is started with `mulberry node` needs.
+        if (options.initialClassPath().equals(JavaCommand.getCurrentClassPath())) {
+            defaults.put("runtime_directory", '"' + RUNTIME_DIRECTORY_NAME + '"');
+        }
         defaults.putAll(options.nodeSettings());
         return defaults;
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.mulberry.server.JavaCommand;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.NodeConfiguration;
+import dev.mulberry.server.monitoring.Readiness;
 import dev.mulberry.server.os.CpuAffinity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,6 +14,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -37,7 +39,7 @@ final class NodeProcess {
             kill -CONT $0
             """;
 
-    private final Path configurationFile;
+    private final ClusterConfiguration cluster;
     private final NodeConfiguration node;
     private final Path logFile;
     private final Path savedDirectory;
@@ -45,11 +47,14 @@ final class NodeProcess {
     private String nextClassPath;
     private @Nullable Process pauseProcess;
 
+    /** Whether the data directory is a saved copy that may not have caught up. */
+    private boolean isDiskRestored;
+
     /** Null after a requested kill, so a process that is set and not alive has exited on its own. */
     private volatile @Nullable Process process;
 
     NodeProcess(ClusterConfiguration cluster, NodeConfiguration node, LocalClusterOptions options) {
-        this.configurationFile = cluster.file();
+        this.cluster = cluster;
         this.node = node;
         this.logFile = cluster.file().resolveSibling("logs").resolve(node.getName() + ".log");
         this.savedDirectory = node.dataDirectory().resolveSibling(node.getName() + ".saved");
@@ -87,10 +92,13 @@ final class NodeProcess {
         killProcess();
         Files.createDirectories(logFile.getParent());
         List<String> arguments = List.of(
-                configurationFile.toString(),
+                cluster.file().toString(),
                 node.getName(),
                 Long.toString(clockOffsetMillis),
                 Boolean.toString(bootstrap));
+        boolean mayAttest = !bootstrap
+                && !isDiskRestored
+                && !LocalClusterFile.getRuntimeDirectory(cluster, node).hasRecord(cluster, node);
         // A node that restarts under load starts and warms up on its own CPUs, not on those of the others' log writers.
         List<Integer> previousCpus = CpuAffinity.getCurrentCpus();
         CpuAffinity.restrictCurrentThread(bootstrap ? previousCpus : node.cpus().loopCpus());
@@ -104,6 +112,19 @@ final class NodeProcess {
         } finally {
             CpuAffinity.restrictCurrentThread(previousCpus);
         }
+        if (mayAttest) {
+            Thread.ofPlatform()
+                    .name("attest-" + node.getName())
+                    .daemon()
+                    .start(new NodeAttester(cluster, node, Objects.requireNonNull(process))::attestUntilReady);
+        }
+    }
+
+    /** Kills the process and deletes its continuity record. The page cache stays. */
+    synchronized void rebootHost() throws IOException {
+        isDiskRestored &= !Readiness.queryNode(node.addresses()).ready();
+        killProcess();
+        LocalClusterFile.getRuntimeDirectory(cluster, node).deleteRecord(cluster, node);
     }
 
     synchronized void killProcess() {
@@ -172,6 +193,7 @@ final class NodeProcess {
         }
         wipeDisk();
         copyDirectory(savedDirectory, node.dataDirectory());
+        isDiskRestored = true;
     }
 
     private static void copyDirectory(Path source, Path target) throws IOException {

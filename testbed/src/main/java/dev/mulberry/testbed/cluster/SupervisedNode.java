@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mulberry.clock.TimeSource;
 import dev.mulberry.server.ServerProcess;
+import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.os.SystemTimeSource;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -44,6 +45,11 @@ public final class SupervisedNode {
 
     private SupervisedNode() {}
 
+    static ServerProcess createProcess(ClusterConfiguration cluster, String nodeName) throws IOException {
+        return new ServerProcess(
+                cluster, nodeName, LocalClusterFile.getRuntimeDirectory(cluster, cluster.getNode(nodeName)));
+    }
+
     /** Takes the cluster file, the node name, the clock offset in milliseconds and whether to bootstrap. */
     public static void main(String[] arguments) throws IOException, InterruptedException {
         ServerProcess.exitOnUncaughtException();
@@ -58,7 +64,7 @@ public final class SupervisedNode {
                 Runtime.getRuntime().halt(0);
             }
         });
-        ServerProcess process = new ServerProcess(Path.of(arguments[0]), arguments[1]);
+        ServerProcess process = createProcess(ClusterConfiguration.read(Path.of(arguments[0])), arguments[1]);
         if (Boolean.parseBoolean(arguments[3])) {
             process.bootstrapNode(0);
         }

@@ -65,7 +65,7 @@ public record FaultSchedule(List<TimedFault> faults) {
         for (TimedFault timedFault : faults) {
             Fault fault = timedFault.fault();
             switch (fault.kind()) {
-                case KILL -> stoppedNodes.add(NodeId.parseName(fault.target()));
+                case KILL, REBOOT -> stoppedNodes.add(NodeId.parseName(fault.target()));
                 case WIPE, RESTORE_DISK -> {
                     rolledBackNodes.add(NodeId.parseName(fault.target()));
                     stoppedNodes.addAll(rolledBackNodes);

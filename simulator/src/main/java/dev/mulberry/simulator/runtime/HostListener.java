@@ -1,0 +1,16 @@
+package dev.mulberry.simulator.runtime;
+
+/** Observes the life cycle of the machines. */
+public interface HostListener {
+    HostListener NONE = new HostListener() {};
+
+    default void onBootstrap(SimulatedNode node) {}
+
+    /** Reports a reboot, a new host, or a start on a log that lacks synced batches. */
+    default void onContinuityLost(SimulatedNode node) {}
+
+    default void onProcessStarted(SimulatedNode node) {}
+
+    /** Is called while the process still runs. */
+    default void onProcessEnding(SimulatedNode node) {}
+}

@@ -1,0 +1,38 @@
+package dev.mulberry.simulator.check;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mulberry.simulator.Simulation;
+import dev.mulberry.simulator.runtime.ClusterSettings;
+import dev.mulberry.simulator.runtime.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The checker is told of reboots that the nodes' records do not show. */
+class VerifiedMajorityCheckerTest {
+    private final Simulation simulation = new Simulation(ClusterSettings.DEFAULT.withNodeCounts(3), 1, null);
+
+    @Test
+    void rejectsARecoveryFromOneVerifiedDiskOfThree() {
+        assertThatThrownBy(() -> restartWithHiddenReboots(2))
+                .hasMessageContaining("from a majority of unverified disks");
+    }
+
+    @Test
+    void acceptsARecoveryFromTwoVerifiedDisksOfThree() {
+        assertThatCode(() -> restartWithHiddenReboots(1)).doesNotThrowAnyException();
+    }
+
+    private void restartWithHiddenReboots(int rebootCount) {
+        VerifiedMajorityChecker checker = new VerifiedMajorityChecker(simulation.getCluster());
+        simulation.getCluster().setHostListener(checker);
+        List<SimulatedNode> nodes = simulation.startCluster().getNodes("a");
+        nodes.forEach(SimulatedNode::kill);
+        nodes.subList(0, rebootCount).forEach(checker::onContinuityLost);
+        nodes.forEach(SimulatedNode::start);
+        simulation.runFor(Duration.ofSeconds(2));
+        simulation.awaitReadiness();
+    }
+}
