@@ -1,6 +1,10 @@
 package dev.mulberry.engine;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.mulberry.protocol.Protocol;
+import java.util.ArrayList;
+import java.util.List;
 
 /** A fresh venue for each test, with its sites named as in the documentation. */
 abstract class ThreeSiteFixture {
@@ -42,6 +46,26 @@ abstract class ThreeSiteFixture {
     final void healSite(TestSite site) {
         venue.setIsolated(site.site, false);
         venue.advancePastTimeouts();
+    }
+
+    /** Heals all cuts, waits for every cancel, and returns the request ids of the postings that are left at all sites. */
+    final List<Long> convergeAndListPostingIds() {
+        venue.getSites().forEach(site -> venue.setIsolated(site.site, false));
+        // A posting that only a third site has stopped is cancelled after 5 s.
+        venue.advance(7000);
+        List<PostingQuota> quotas = a.engine.getPostingQuotas(INSTRUMENT, 0, Integer.MAX_VALUE);
+        assertThat(venue.getSites())
+                .allSatisfy(site -> assertThat(site.engine.getPostingQuotas(INSTRUMENT, 0, Integer.MAX_VALUE))
+                        .containsExactlyInAnyOrderElementsOf(quotas));
+        return quotas.stream().map(PostingQuota::requestId).toList();
+    }
+
+    /** Commits at {@code receiver} an early copy of each mass cancel that it lacks as far as {@code source} knows, and returns those. */
+    static List<PendingMassCancel> sendAhead(TestSite source, TestSite receiver) {
+        List<PendingMassCancel> copies = new ArrayList<>();
+        source.engine.scanPendingMassCancels(receiver.site, 0, Integer.MAX_VALUE, copies);
+        copies.forEach(copy -> receiver.commit(receiver.commands.writeEarlyMassCancel(copy)));
+        return copies;
     }
 
     final void retireSite(TestSite lostSite, TestSite survivor) {

@@ -12,8 +12,20 @@ class LegacyAccessTest {
     private static final String LEGACY_PACKAGE = "dev.mulberry.engine.legacy";
 
     /** The classes of {@code dev.mulberry.engine} that dispatch on a rules version, an event type or a format. */
-    private static final List<String> DISPATCHERS =
-            List.of("ledger.SnapshotLoader", "policy.OrderProcessor", "state.SnapshotReader");
+    private static final List<String> DISPATCHERS = List.of(
+            "ControlCommands",
+            "EarlyMassCancels",
+            "cancel.DeferredCancels",
+            "cancel.MassCancels",
+            "cancel.WithdrawalSweep",
+            "cancel.WithdrawnRows",
+            "ledger.CancelScopes",
+            "ledger.SnapshotLoader",
+            "ledger.Withdrawals",
+            "policy.OrderProcessor",
+            "request.Lifecycle",
+            "request.RequestIntake",
+            "state.SnapshotReader");
 
     @Test
     void onlyDispatchersUseTheLegacyPackage() {

@@ -60,7 +60,7 @@ class CancelDuringOutageScenarioTest extends Scenario {
             assertThat(getEngine("b").getWaitingOrderCount()).isZero();
         }
 
-        assertThat(listEvents("b", EventType.MASS_CANCELLED)).hasSize(1);
+        assertThat(listEvents("b", EventType.MASS_CANCEL_APPLIED)).hasSize(1);
         setImportsPaused(false);
     }
 

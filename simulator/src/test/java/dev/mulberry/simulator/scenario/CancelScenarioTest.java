@@ -56,12 +56,12 @@ class CancelScenarioTest extends Scenario {
     }
 
     @Test
-    void moveToACutOffSiteSparesWhatWasPostedThereAfterTheMassCancel() {
+    void moveToACutOffSiteEndsWhatWasPostedThereAndSparesWhatFollowsTheRepeat() {
         startCluster();
         SimulatedClient movingDealer = connectDealer("a");
         SimulatedClient localDealer = simulation.connectAccount(movingDealer.getAccount(), "c");
         localDealer.setLastRequestId(1_000_000);
-        dropMessages(Links.around("c"));
+        Fault cut = dropMessages(Links.around("c"));
         runForMillis(3000);
         postOffer(localDealer, 7);
         cancelAll(movingDealer);
@@ -71,12 +71,16 @@ class CancelScenarioTest extends Scenario {
 
         movingDealer.moveToSite("c", MovePolicy.ACCEPT_OLDER_STATE);
         runForMillis(1000);
+        postOffer(movingDealer, 50);
+        assertThat(buyLocally(connectTrader("c"), 20)).isEqualTo(20);
+        cut.heal();
+        runForMillis(10_000);
 
-        assertThat(buyLocally(connectTrader("c"), 100)).isEqualTo(90);
+        assertThat(buy(connectTrader("a"), 200)).isEqualTo(30);
     }
 
     @Test
-    void massCancelThatIsDeferredAcrossAFailoverSparesLaterPostings() {
+    void massCancelThatIsDeferredAcrossAFailoverEndsWhatPrecedesItsEvent() {
         startCluster();
         SimulatedClient dealer = connectDealer("c");
         SimulatedClient remoteDealer = simulation.connectAccount(dealer.getAccount(), "a");
@@ -94,8 +98,49 @@ class CancelScenarioTest extends Scenario {
         runForMillis(2000);
         simulation.getNodes("c").forEach(node -> node.getClock().setOffset(Duration.ZERO));
         runForMillis(15_000);
+        postOffer(remoteDealer, 50);
 
-        assertThat(buy(connectTrader("a"), 100)).isEqualTo(90);
+        assertThat(buy(connectTrader("a"), 200)).isEqualTo(50);
+    }
+
+    @Test
+    void healEndsWhatAnotherSessionPostedAtTheCutOffSite() {
+        startCluster();
+        SimulatedClient dealer = connectDealer("a");
+        SimulatedClient cutOffDealer = simulation.connectAccount(dealer.getAccount(), "c");
+        cutOffDealer.setLastRequestId(1_000_000);
+        Fault cut = dropMessages(Links.around("c"));
+        runForMillis(3000);
+        cancelAll(dealer);
+        postOffer(dealer, 7);
+        runForMillis(10_000);
+        postOffer(cutOffDealer, 90);
+
+        cut.heal();
+        runForMillis(5000);
+        postOffer(cutOffDealer, 50);
+
+        assertThat(buy(connectTrader("b"), 200)).isEqualTo(57);
+    }
+
+    @Test
+    void massCancelIsRelayedAheadToASiteThatIsPartitionedFromItsOwn() {
+        startCluster();
+        SimulatedClient dealer = connectDealer("a");
+        SimulatedClient trader = connectTrader("c");
+        postOffer(dealer, 90);
+        dropMessages(Links.oneWay("a", "c").or(Links.oneWay("c", "a")));
+        dropMessages(Links.oneWay("a", "b").and(Scenario::isEventBatch));
+        postOffer(dealer, 7);
+        runForMillis(3000);
+
+        for (int count = 0; count < 4; count++) {
+            cancelAll(dealer);
+        }
+        runForMillis(500);
+
+        assertThat(buyLocally(trader, 1)).isZero();
+        assertThat(getEngine("c").getLastIndex(0)).isLessThan(getEngine("a").getLastIndex(0));
     }
 
     @Test

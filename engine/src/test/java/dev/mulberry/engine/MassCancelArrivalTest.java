@@ -1,0 +1,332 @@
+package dev.mulberry.engine;
+
+import static dev.mulberry.engine.CommandWriter.AGE_OF_FIRST_COPY;
+import static dev.mulberry.protocol.Protocol.ALL_INSTRUMENTS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.settings.EngineSettings;
+import dev.mulberry.protocol.PostingState;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.Side;
+import dev.mulberry.protocol.TimeInForce;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A mass cancel ends what each site accepted before it arrived there, and nothing that follows. */
+class MassCancelArrivalTest extends ThreeSiteFixture {
+    private static final long CANCEL_ID = 1_000_000;
+    private static final long SENDER_ID = Long.MAX_VALUE - 5;
+    private static final long NO_SENDER = 0;
+
+    /** It remembers 256 mass cancel ids, retains 64 scopes and defers 256 cancels. */
+    private static final EngineSettings SMALL_SITE = new EngineSettings(0, 1, 8, 128, 0, 256);
+
+    @ParameterizedTest
+    @ValueSource(ints = {-3600, 0, 3600})
+    void healEndsWhatACutOffSiteAcceptedAndSparesWhatFollowsWhateverItsClock(int offsetSeconds) {
+        c.clockOffsetNanos = TimeUnit.SECONDS.toNanos(offsetSeconds);
+        venue.setIsolated(c.site, true);
+        c.offer(1, 90);
+        cancelAll(a, CANCEL_ID, SENDER_ID);
+        a.offer(2, 90);
+        venue.advance(5000);
+        c.clockOffsetNanos = 0;
+        c.offer(3, 90);
+        placeRestingOrder(c, 4);
+        healSite(c);
+        c.offer(5, 90);
+
+        assertThat(convergeAndListPostingIds()).containsExactlyInAnyOrder(2L, 5L);
+        assertThat(c.engine.getWaitingOrderCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-1, 0, 60_000})
+    void repeatAtACutOffSiteSparesExactlyWhatFollowsItWhateverItsAge(long ageMillis) {
+        venue.setIsolated(c.site, true);
+        cancelAll(a, CANCEL_ID, SENDER_ID);
+        venue.advance(5000);
+        c.offer(CANCEL_ID + 1, 90);
+        c.commit(c.commands.writeMassCancel(DEALER, CANCEL_ID, ALL_INSTRUMENTS, false, ageMillis, NO_SENDER));
+        c.offer(2, 90);
+        c.runDueWork();
+
+        assertThat(c.engine.isFillable(DEALER, CANCEL_ID + 1, INSTRUMENT)).isFalse();
+        assertThat(convergeAndListPostingIds()).containsExactly(2L);
+        assertThat(a.findEvents(EventType.SUSPENDED)).isEmpty();
+    }
+
+    @Test
+    void importedPostingNeverFillsAfterItsSiteIsLost() {
+        venue.setIsolated(c.site, true);
+        a.commit(a.commands.writeOrder(TRADER, 1, INSTRUMENT, Side.BUY, TimeInForce.DAY, PRICE, 5, 0, 0));
+        cancelAll(a, CANCEL_ID, SENDER_ID);
+        venue.advance(5000);
+        c.setReachable(a.site, true);
+        c.offer(2, 90);
+        a.importFrom(c);
+
+        retireSite(c, a);
+        venue.advance(6000);
+
+        assertThat(b.findEvents(EventType.POSTED).getFirst().get(EventField.QUANTITY_A))
+                .isPositive();
+        assertThat(b.findEvents(EventType.FILL)).isEmpty();
+        assertThat(b.engine.getPostingCount()).isZero();
+    }
+
+    @Test
+    void deferredMassCancelTakesEffectWhenItIsLogged() {
+        offerEverywhere(a, 90);
+        c.stamping = false;
+        cancelAll(c, CANCEL_ID, SENDER_ID);
+        cancelAll(c, CANCEL_ID, SENDER_ID);
+        venue.advance(5000);
+        a.offer(2, 90);
+        venue.advancePastTimeouts();
+        c.restartFromSnapshot();
+        c.stamping = true;
+
+        assertThat(c.buyLocally(3, 1)).isZero();
+        c.offer(4, 90);
+
+        assertThat(convergeAndListPostingIds()).containsExactly(4L);
+        assertThat(c.deferredCancelIds).containsExactly(CANCEL_ID);
+        assertThat(a.findEvents(EventType.MASS_CANCEL_APPLIED))
+                .map(event -> event.get(EventField.SENDER_ID))
+                .containsExactly(SENDER_ID);
+    }
+
+    @Test
+    void fullDeferralQueueRefusesAMassCancel() {
+        TestSite site = new TestSite(SMALL_SITE);
+        site.stamping = false;
+
+        for (int index = 0; index <= SMALL_SITE.maxLiveRows(); index++) {
+            cancelAll(site, CANCEL_ID + index, NO_SENDER);
+        }
+
+        assertThat(site.refusals).containsExactly(Reason.OVERLOADED);
+    }
+
+    @Test
+    void earlyCopyIsRelayedOnceToTheThirdSiteHoweverManyMassCancelsAndTombstonesPrecedeIt() {
+        venue.setIsolated(a.site, true);
+        c.offer(1, 90);
+        a.commit(a.commands.writeWithdrawal(DEALER, CANCEL_ID, INSTRUMENT, 2, /* atAllSites= */ true));
+        for (int index = 0; index < 5; index++) {
+            cancelAll(a, CANCEL_ID + index, NO_SENDER);
+        }
+
+        assertThat(sendAhead(a, b)).hasSize(5);
+        assertThat(sendAhead(b, c)).hasSize(5);
+        assertThat(sendAhead(a, c)).noneMatch(c.engine::needsEarlyMassCancel);
+
+        assertThat(c.engine.isFillable(DEALER, 1, INSTRUMENT)).isFalse();
+        assertThat(c.findEvents(EventType.MASS_CANCEL_APPLIED)).hasSize(5);
+        c.offer(3, 90);
+        assertThat(convergeAndListPostingIds()).containsExactly(3L);
+        assertThat(sendAhead(a, c)).isEmpty();
+    }
+
+    @Test
+    void postingEndsUnderTheIdOfTheOnlyMassCancelThatItsSiteLacked() {
+        venue.setIsolated(b.site, true);
+        cancelAll(b, CANCEL_ID, NO_SENDER);
+        cancelAll(b, CANCEL_ID + 1, NO_SENDER);
+        for (long requestId = 1; requestId <= 8; requestId++) {
+            cancelAll(c, requestId, SENDER_ID);
+        }
+        cancelAll(c, CANCEL_ID + 1, NO_SENDER);
+        c.offer(100, 90);
+
+        assertThat(convergeAndListPostingIds()).isEmpty();
+        assertThat(a.findEvents(EventType.CANCEL_PENDING))
+                .map(Event::getRequestId)
+                .containsOnly(CANCEL_ID);
+    }
+
+    @Test
+    void sessionThatRepeatsAnyNumberOfMassCancelsAtALaggingSiteKeepsItsNextPosting() {
+        TestVenue smallVenue = new TestVenue(site -> new EngineSettings(site, 3, 8, 128, 0, 256));
+        TestSite first = smallVenue.getSite(0);
+        TestSite lagging = smallVenue.getSite(1);
+        for (int index = 0; index < 1000; index++) {
+            cancelAll(first, CANCEL_ID + index, SENDER_ID);
+            cancelAll(lagging, CANCEL_ID + index, SENDER_ID);
+        }
+        lagging.offer(1, 90);
+
+        smallVenue.advance(7000);
+
+        assertThat(smallVenue.getSites()).allMatch(site -> site.engine.isFillable(DEALER, 1, INSTRUMENT));
+    }
+
+    @Test
+    void latestMassCancelOfASessionStandsForItsEarlierOnes() {
+        venue.setIsolated(c.site, true);
+        cancelAll(a, CANCEL_ID, SENDER_ID);
+        cancelAll(a, CANCEL_ID + 2, SENDER_ID);
+        cancelAll(c, CANCEL_ID + 2, SENDER_ID);
+        c.offer(1, 90);
+
+        c.commit(c.commands.writeMassCancel(
+                DEALER, CANCEL_ID + 1, ALL_INSTRUMENTS, false, AGE_OF_FIRST_COPY, SENDER_ID));
+
+        assertThat(c.duplicateIndexes).isEmpty();
+        assertThat(convergeAndListPostingIds()).containsExactly(1L);
+    }
+
+    @Test
+    void lowerIdOfAnotherSenderRuns() {
+        cancelAll(a, CANCEL_ID + 1, SENDER_ID);
+        a.offer(1, 90);
+
+        cancelAll(a, CANCEL_ID, SENDER_ID + 1);
+
+        assertThat(convergeAndListPostingIds()).isEmpty();
+    }
+
+    /** The limit of eight senders: the oldest then ends a lagging site's postings until that site has imported it. */
+    @ParameterizedTest
+    @CsvSource({"8, true", "9, false"})
+    void laggingSiteKeepsItsPostingUpToEightSenders(int senderCount, boolean expectedLive) {
+        for (int senderId = 1; senderId <= senderCount; senderId++) {
+            cancelAll(a, CANCEL_ID + senderId, senderId);
+            cancelAll(b, CANCEL_ID + senderId, senderId);
+        }
+        b.offer(1, 90);
+
+        assertThat(convergeAndListPostingIds().contains(1L)).isEqualTo(expectedLive);
+    }
+
+    @Test
+    void massCancelThatLostItsSlotStillEndsAPostingOfASiteThatLacksIt() {
+        venue.setIsolated(c.site, true);
+        cancelAll(a, CANCEL_ID, NO_SENDER);
+        for (int index = 1; index <= 8; index++) {
+            cancelAll(a, CANCEL_ID + index, NO_SENDER);
+            cancelAll(c, CANCEL_ID + index, NO_SENDER);
+        }
+        c.offer(1, 90);
+
+        a.importFrom(c);
+
+        assertThat(a.getQuota(1).state()).isEqualTo(PostingState.CANCEL_PENDING);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-2, true, 0", "-2, false, 1", "-1, true, 1", "500, false, 1"})
+    void knownCopyIsADuplicateUnlessItsOwnResendOvertookIt(long ageMillis, boolean hasSender, int expectedCount) {
+        cancelAll(b, CANCEL_ID, SENDER_ID);
+        venue.advancePastTimeouts();
+        a.offer(1, 90);
+
+        a.commit(a.commands.writeMassCancel(
+                DEALER, CANCEL_ID, ALL_INSTRUMENTS, false, ageMillis, hasSender ? SENDER_ID : NO_SENDER));
+
+        assertThat(a.duplicateIndexes).hasSize(expectedCount);
+        assertThat(convergeAndListPostingIds()).containsExactly(1L);
+    }
+
+    @Test
+    void newMassCancelBetweenAnyNumberOfEvictedIdsRuns() {
+        TestSite site = evictIds(/* massCancelCount= */ 50_000);
+
+        site.commit(
+                site.commands.writeMassCancel(DEALER, CANCEL_ID + 1, INSTRUMENT, false, AGE_OF_FIRST_COPY, NO_SENDER));
+
+        assertThat(site.refusals).isEmpty();
+        assertThat(site.buyLocally(2, 1)).isZero();
+    }
+
+    /** The limit of the remembered ids: only a copy that some site is known to have accepted is ignored. */
+    @ParameterizedTest
+    @CsvSource({"-1, 0", "1, 1"})
+    void resendOfAnEvictedIdRunsAgainButARepeatDoesNot(long ageMillis, long expectedFilledQuantity) {
+        TestSite site = evictIds(/* massCancelCount= */ 300);
+
+        site.commit(site.commands.writeMassCancel(DEALER, CANCEL_ID, INSTRUMENT, false, ageMillis, NO_SENDER));
+
+        assertThat(site.refusals).isEmpty();
+        assertThat(site.buyLocally(2, 1)).isEqualTo(expectedFilledQuantity);
+    }
+
+    @Test
+    void earlyCopyOfAnEvictedIdIsIgnored() {
+        TestSite site = evictIds(/* massCancelCount= */ 300);
+
+        site.commit(site.commands.writeEarlyMassCancel(
+                PendingMassCancel.createApplied(DEALER, CANCEL_ID, INSTRUMENT, NO_SENDER)));
+
+        assertThat(site.buyLocally(2, 1)).isOne();
+    }
+
+    @Test
+    void evictedScopeLeavesNoSlotToTheScopeThatTakesItsRow() {
+        TestSite site = new TestSite(SMALL_SITE);
+
+        for (int instrumentId = 0; instrumentId < 1000; instrumentId++) {
+            site.commit(
+                    site.commands.writeMassCancel(DEALER, CANCEL_ID - instrumentId, instrumentId, false, 0, SENDER_ID));
+        }
+
+        assertThat(site.findEvents(EventType.MASS_CANCEL_APPLIED)).hasSize(1000);
+        assertThat(site.engine.getMemory().meter().getLiveRowCount()).isLessThan(100);
+    }
+
+    @Test
+    void earlyCopyOutlivesTheSiteThatAcceptedIt() {
+        offerEverywhere(c, 90);
+        venue.setIsolated(a.site, true);
+        cancelAll(a, CANCEL_ID, SENDER_ID);
+        sendAhead(a, b);
+
+        retireSite(a, b);
+
+        assertThat(c.findEvents(EventType.CANCELLED)).map(Event::getRequestId).containsOnly(CANCEL_ID);
+        assertThat(c.engine.getPostingCount()).isZero();
+    }
+
+    @Test
+    void replacementEndsItsPredecessorsPostingAndKeepsItsOwn() {
+        venue.setIsolated(c.site, true);
+        cancelAll(a, CANCEL_ID, SENDER_ID);
+        c.offer(1, 90);
+        b.importFrom(c);
+        retireSite(c, a);
+        TestSite replacement = venue.replaceSite(c.site);
+        a.commit(a.commands.writeJoinSite(c.site, 1));
+        venue.advancePastTimeouts();
+
+        replacement.offer(2, 90);
+        cancelAll(replacement, CANCEL_ID, SENDER_ID);
+
+        assertThat(convergeAndListPostingIds()).containsExactly(2L);
+    }
+
+    /** Returns a site that has applied the even ids from {@link #CANCEL_ID}, and then accepted a posting. */
+    private static TestSite evictIds(int massCancelCount) {
+        TestSite site = new TestSite(SMALL_SITE);
+        for (int index = 0; index < massCancelCount; index++) {
+            site.commit(site.commands.writeMassCancel(DEALER, CANCEL_ID + 2L * index, INSTRUMENT));
+        }
+        site.offer(1, 90);
+        return site;
+    }
+
+    private static void cancelAll(TestSite site, long requestId, long senderId) {
+        site.commit(site.commands.writeMassCancel(DEALER, requestId, ALL_INSTRUMENTS, false, 0, senderId));
+    }
+
+    private static void placeRestingOrder(TestSite site, long requestId) {
+        site.commit(site.commands.writeOrder(DEALER, requestId, INSTRUMENT, Side.BUY, TimeInForce.DAY, 1, 5, 0, 0));
+        assertThat(site.engine.isFillable(DEALER, requestId, INSTRUMENT)).isTrue();
+    }
+}
