@@ -52,6 +52,7 @@
       <field name="role" id="3" type="uint8" description="The client protocol's AccountRole"/>
       <field name="maxQuantity" id="4" type="int64"/>
       <field name="maxRequestsPerSecond" id="5" type="int32"/>
+      <field name="suspendAfterMillis" id="8" type="int32" sinceVersion="4"/>
       <data name="name" id="6" type="varText"/>
       <data name="secretSha256" id="7" type="varText"/>
     </group>

@@ -65,7 +65,7 @@ final class AccountsCommand {
         @Parameters(
                 paramLabel = "FILE",
                 description =
-                        "A CSV file with the columns account and role, and optionally secret, max_quantity and max_requests_per_second.")
+                        "A CSV file with the columns account and role, and optionally secret, max_quantity, max_requests_per_second and suspend_after_ms.")
         private Path file = Path.of("");
 
         @Option(
@@ -105,22 +105,27 @@ final class AccountsCommand {
         @Override
         Table tabulateChanges(Session session) throws IOException {
             Map<String, AccountRow> existingByName = indexAccounts(session);
-            Table table = new Table("action", "account", "role", "max_quantity", "max_requests_per_second");
+            Table table = new Table(
+                    "action", "account", "role", "max_quantity", "max_requests_per_second", "suspend_after_ms");
             for (AccountDefinition account : readFile(existingByName)) {
                 AccountRow existing = existingByName.get(account.name());
                 long maxQuantity = Objects.requireNonNullElse(
                         account.maxQuantity(), existing == null ? 0L : existing.maxQuantity());
                 long maxRate = Objects.requireNonNullElse(
                         account.maxRequestsPerSecond(), existing == null ? 0L : existing.maxRequestsPerSecond());
+                long suspendAfterMillis = Objects.requireNonNullElse(
+                        account.suspendAfterMillis(), existing == null ? 0L : existing.suspendAfterMillis());
                 if (existing == null
                         || maxQuantity != existing.maxQuantity()
-                        || maxRate != existing.maxRequestsPerSecond()) {
+                        || maxRate != existing.maxRequestsPerSecond()
+                        || suspendAfterMillis != existing.suspendAfterMillis()) {
                     table.addRow(
                             existing == null ? "create" : "update",
                             account.name(),
                             account.role(),
                             maxQuantity,
-                            maxRate);
+                            maxRate,
+                            suspendAfterMillis);
                 }
             }
             return table;
@@ -154,7 +159,8 @@ final class AccountsCommand {
     static final class ListCommand extends SessionCommand {
         @Override
         int runSession(Session session) {
-            Table table = new Table("id", "account", "role", "max_quantity", "max_requests_per_second", "disabled");
+            Table table = new Table(
+                    "id", "account", "role", "max_quantity", "max_requests_per_second", "disabled", "suspend_after_ms");
             listAccounts(session)
                     .forEach(account -> table.addRow(
                             account.id(),
@@ -162,7 +168,8 @@ final class AccountsCommand {
                             account.role(),
                             account.maxQuantity(),
                             account.maxRequestsPerSecond(),
-                            account.disabled()));
+                            account.disabled(),
+                            account.suspendAfterMillis()));
             printTable(table);
             return ExitCode.OK;
         }
@@ -199,12 +206,21 @@ final class AccountsCommand {
         @Option(names = "--max-requests-per-second", description = "The highest rate of requests other than cancels.")
         private @Nullable Long maxRequestsPerSecond;
 
+        @Option(
+                names = "--suspend-after-ms",
+                paramLabel = "MS",
+                description =
+                        "Stop fills of a later posting at a site that has not heard from its home for so long, unless the posting sets a time.")
+        private @Nullable Long suspendAfterMillis;
+
         @Override
         CompletableFuture<String> sendChange(Session session) {
-            if (maxQuantity == null && maxRequestsPerSecond == null) {
-                throw new IllegalArgumentException("give --max-quantity, --max-requests-per-second or both");
+            if (maxQuantity == null && maxRequestsPerSecond == null && suspendAfterMillis == null) {
+                throw new IllegalArgumentException(
+                        "give --max-quantity, --max-requests-per-second or --suspend-after-ms");
             }
-            return new Administration(session).limitAccount(name, maxQuantity, maxRequestsPerSecond);
+            return new Administration(session)
+                    .limitAccount(name, maxQuantity, maxRequestsPerSecond, suspendAfterMillis);
         }
     }
 

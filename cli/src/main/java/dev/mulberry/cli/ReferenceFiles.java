@@ -39,6 +39,7 @@ final class ReferenceFiles {
     private static final String SECRET = "secret";
     private static final String MAX_QUANTITY = "max_quantity";
     private static final String MAX_RATE = "max_requests_per_second";
+    private static final String SUSPEND_AFTER = "suspend_after_ms";
     private static final List<AccountRole> ROLES =
             List.of(AccountRole.TRADER, AccountRole.DEALER, AccountRole.OPERATOR);
 
@@ -99,7 +100,11 @@ final class ReferenceFiles {
             throws IOException {
         Map<String, AccountDefinition> accountsByName = new LinkedHashMap<>();
         List<String> notes = CsvFile.readRows(
-                file, List.of(ACCOUNT, ROLE), List.of(SECRET, MAX_QUANTITY, MAX_RATE), ignoredColumns, row -> {
+                file,
+                List.of(ACCOUNT, ROLE),
+                List.of(SECRET, MAX_QUANTITY, MAX_RATE, SUSPEND_AFTER),
+                ignoredColumns,
+                row -> {
                     AccountDefinition account = parseAccount(row.withRedactedErrors());
                     if (accountsByName.put(account.name(), account) != null) {
                         throw new IllegalArgumentException("account " + account.name() + " is listed twice");
@@ -160,7 +165,8 @@ final class ReferenceFiles {
                 role,
                 secret,
                 parseLimit(row, MAX_QUANTITY, Long.MAX_VALUE),
-                parseLimit(row, MAX_RATE, Integer.MAX_VALUE));
+                parseLimit(row, MAX_RATE, Integer.MAX_VALUE),
+                parseLimit(row, SUSPEND_AFTER, Integer.MAX_VALUE));
     }
 
     private static @Nullable Long parseLimit(CsvRow row, String column, long maxValue) {

@@ -75,7 +75,8 @@ public final class Administration {
                                 account.secret(),
                                 formatLimit(account.maxQuantity()),
                                 formatLimit(account.maxRequestsPerSecond()),
-                                newNames.contains(account.name()) ? "new" : ""))
+                                newNames.contains(account.name()) ? "new" : "",
+                                formatLimit(account.suspendAfterMillis())))
                         .toList());
     }
 
@@ -86,8 +87,21 @@ public final class Administration {
     /** Sets the limits that are not null; 0 removes a limit. */
     public CompletableFuture<String> limitAccount(
             String account, @Nullable Long maxQuantity, @Nullable Long maxRequestsPerSecond) {
+        return limitAccount(account, maxQuantity, maxRequestsPerSecond, null);
+    }
+
+    /** Like the other overload, and also sets the suspension timeout of the account's later postings that set none. */
+    public CompletableFuture<String> limitAccount(
+            String account,
+            @Nullable Long maxQuantity,
+            @Nullable Long maxRequestsPerSecond,
+            @Nullable Long suspendAfterMillis) {
         return session.runOperatorCommand(
-                "accounts.limit", account, formatLimit(maxQuantity), formatLimit(maxRequestsPerSecond));
+                "accounts.limit",
+                account,
+                formatLimit(maxQuantity),
+                formatLimit(maxRequestsPerSecond),
+                formatLimit(suspendAfterMillis));
     }
 
     /** Cancels everything that {@code account} has, and refuses its further requests. Works at a site that is cut off. */

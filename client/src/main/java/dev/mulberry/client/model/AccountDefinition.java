@@ -9,19 +9,30 @@ import org.jspecify.annotations.Nullable;
  * @param secret used only if the account is new; may be empty otherwise
  * @param maxQuantity largest quantity of one order or posting: 0 for no limit, null to keep the current one
  * @param maxRequestsPerSecond largest request rate: 0 for no limit, null to keep the current one
+ * @param suspendAfterMillis the suspension timeout of a posting that sets none: 0 for none, null to keep the current one
  */
 public record AccountDefinition(
         String name,
         AccountRole role,
         String secret,
         @Nullable Long maxQuantity,
-        @Nullable Long maxRequestsPerSecond) {
+        @Nullable Long maxRequestsPerSecond,
+        @Nullable Long suspendAfterMillis) {
+    public AccountDefinition(
+            String name,
+            AccountRole role,
+            String secret,
+            @Nullable Long maxQuantity,
+            @Nullable Long maxRequestsPerSecond) {
+        this(name, role, secret, maxQuantity, maxRequestsPerSecond, null);
+    }
+
     public AccountDefinition(String name, AccountRole role, String secret) {
         this(name, role, secret, null, null);
     }
 
     public AccountDefinition withSecret(String newSecret) {
-        return new AccountDefinition(name, role, newSecret, maxQuantity, maxRequestsPerSecond);
+        return new AccountDefinition(name, role, newSecret, maxQuantity, maxRequestsPerSecond, suspendAfterMillis);
     }
 
     /** Omits the secret. */

@@ -33,9 +33,11 @@ final class AccountCommands {
         });
         control.registerEdit("accounts.limit", Scope.WRITER, (rows, changes) -> {
             Account account = applyLimits(findEditableAccount(rows.getFirst(), changes), rows.getFirst(), 1);
+            account = applySuspensionTimeout(account, rows.getFirst(), 3);
             changes.defineAccounts(List.of(account));
-            return account.name() + " has max_quantity " + account.maxQuantity() + " and max_requests_per_second "
-                    + account.maxRequestsPerSecond() + " (0 is unlimited)";
+            return account.name() + " has max_quantity " + account.maxQuantity() + ", max_requests_per_second "
+                    + account.maxRequestsPerSecond() + " and suspend_after_ms " + account.suspendAfterMillis()
+                    + " (0 is unlimited)";
         });
         control.registerEdit("accounts.disable", Scope.SITE_LEADER, (rows, changes) -> {
             Account account = findEditableAccount(rows.getFirst(), changes);
@@ -54,7 +56,10 @@ final class AccountCommands {
                 rows -> CompletableFuture.completedFuture(listAccounts(node.getReferenceData(), rows.getFirst())));
     }
 
-    /** Rows are name, role, secret, the two limits, and "new" if the secret must take effect. A reloaded file must not revive a rotated secret, so it is kept. */
+    /**
+     * Rows are name, role, secret, the two limits, "new" if the secret must take effect, and the suspension timeout. A
+     * reloaded file must not revive a rotated secret, so it is kept.
+     */
     private static String loadAccounts(List<Arguments> rows, ChangeSet changes) {
         ReferenceData data = changes.getData();
         Map<String, Account> accountsByName = new LinkedHashMap<>();
@@ -73,7 +78,7 @@ final class AccountCommands {
                         "account " + name
                                 + " was created meanwhile with another secret, so the one just generated does not work; use the secrets file of the earlier load");
             }
-            Account limited = applyLimits(account, row, 3);
+            Account limited = applySuspensionTimeout(applyLimits(account, row, 3), row, 6);
             if (!limited.equals(account)) {
                 requireEditable(name);
             }
@@ -96,6 +101,7 @@ final class AccountCommands {
                         account.role(),
                         account.maxQuantity(),
                         account.maxRequestsPerSecond(),
+                        account.suspendAfterMillis(),
                         data.isDisabled(account.id())))
                 .toList();
     }
@@ -127,6 +133,11 @@ final class AccountCommands {
                         "max_requests_per_second of " + account.name(),
                         Integer.MAX_VALUE,
                         account.maxRequestsPerSecond()));
+    }
+
+    private static Account applySuspensionTimeout(Account account, Arguments row, int index) {
+        return account.withSuspendAfterMillis((int) row.getNumber(
+                index, "suspend_after_ms of " + account.name(), Integer.MAX_VALUE, account.suspendAfterMillis()));
     }
 
     private static AccountRole parseRole(String name, String role) {

@@ -174,7 +174,10 @@ final class ChangeDescriber {
     }
 
     private static String formatLimits(Account account) {
-        return "max_quantity " + account.maxQuantity() + ", max_requests_per_second " + account.maxRequestsPerSecond();
+        return "max_quantity " + account.maxQuantity() + ", max_requests_per_second " + account.maxRequestsPerSecond()
+                + (account.suspendAfterMillis() == Account.UNLIMITED
+                        ? ""
+                        : ", suspend_after_ms " + account.suspendAfterMillis());
     }
 
     private static String formatUpdate(Object value, @Nullable Object previous) {

@@ -137,6 +137,7 @@ public final class ChangeSet {
                         .role(account.role().value())
                         .maxQuantity(account.maxQuantity())
                         .maxRequestsPerSecond(account.maxRequestsPerSecond())
+                        .suspendAfterMillis(account.suspendAfterMillis())
                         .name(account.name())
                         .secretSha256(account.secretHash().sha256());
             }

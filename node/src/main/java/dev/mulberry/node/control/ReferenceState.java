@@ -333,13 +333,16 @@ final class ReferenceState {
         List<Account> accounts = new ArrayList<>();
         for (DefineAccountsDecoder.AccountsDecoder row :
                 message.decode(new DefineAccountsDecoder()).accounts()) {
+            // A change of an earlier release lacks the field, and its decoder returns a negative value.
+            int suspendAfterMillis = Math.max(Account.UNLIMITED, row.suspendAfterMillis());
             accounts.add(new Account(
                     row.accountId(),
                     row.name(),
                     AccountRole.get(row.role()),
                     new SecretHash(row.secretSha256()),
                     row.maxQuantity(),
-                    row.maxRequestsPerSecond()));
+                    row.maxRequestsPerSecond(),
+                    suspendAfterMillis));
         }
         return accounts;
     }

@@ -8,15 +8,22 @@ import java.util.regex.Pattern;
  *
  * @param maxQuantity largest quantity of one order or posting, or {@link #UNLIMITED}
  * @param maxRequestsPerSecond largest rate of requests other than cancels, or {@link #UNLIMITED}
+ * @param suspendAfterMillis the suspension timeout of a posting that sets none, or {@link #UNLIMITED}
  */
 public record Account(
-        int id, String name, AccountRole role, SecretHash secretHash, long maxQuantity, int maxRequestsPerSecond) {
+        int id,
+        String name,
+        AccountRole role,
+        SecretHash secretHash,
+        long maxQuantity,
+        int maxRequestsPerSecond,
+        int suspendAfterMillis) {
     public static final int UNLIMITED = 0;
 
     public static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@-]{0,63}");
 
     public Account(int id, String name, AccountRole role, SecretHash secretHash) {
-        this(id, name, role, secretHash, UNLIMITED, UNLIMITED);
+        this(id, name, role, secretHash, UNLIMITED, UNLIMITED, UNLIMITED);
     }
 
     /** Returns {@code name}, or throws {@link IllegalArgumentException} if no account may have it. */
@@ -28,10 +35,14 @@ public record Account(
     }
 
     public Account withSecretHash(SecretHash newSecretHash) {
-        return new Account(id, name, role, newSecretHash, maxQuantity, maxRequestsPerSecond);
+        return new Account(id, name, role, newSecretHash, maxQuantity, maxRequestsPerSecond, suspendAfterMillis);
     }
 
     public Account withLimits(long newMaxQuantity, int newMaxRequestsPerSecond) {
-        return new Account(id, name, role, secretHash, newMaxQuantity, newMaxRequestsPerSecond);
+        return new Account(id, name, role, secretHash, newMaxQuantity, newMaxRequestsPerSecond, suspendAfterMillis);
+    }
+
+    public Account withSuspendAfterMillis(int newSuspendAfterMillis) {
+        return new Account(id, name, role, secretHash, maxQuantity, maxRequestsPerSecond, newSuspendAfterMillis);
     }
 }
