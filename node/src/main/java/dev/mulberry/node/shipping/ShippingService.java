@@ -23,6 +23,7 @@ public final class ShippingService implements ShardService {
     private final ShippingSender sender;
     private final CommandWriter commands = new CommandWriter();
     private final DiskReserveGuard diskGuard;
+    private final UnappliedMassCancels unappliedMassCancels;
     private final LongAdder earlyCancelCounter;
     private @Nullable LeaderSession session;
 
@@ -31,6 +32,7 @@ public final class ShippingService implements ShardService {
         this.statusTable = statusTable;
         sender = new ShippingSender(shard);
         diskGuard = new DiskReserveGuard(shard);
+        unappliedMassCancels = new UnappliedMassCancels(shard);
         earlyCancelCounter = shard.getNodeContext().getCounters().getCounter("shipping_early_cancels");
     }
 
@@ -56,6 +58,7 @@ public final class ShippingService implements ShardService {
 
     @Override
     public void onLeadershipLost() {
+        unappliedMassCancels.clear();
         if (session != null) {
             session.close();
             session = null;
@@ -78,6 +81,7 @@ public final class ShippingService implements ShardService {
 
     @Override
     public long poll(long nowNanos) {
+        unappliedMassCancels.removeApplied();
         return session == null ? Loop.NO_DEADLINE : session.poll(nowNanos);
     }
 
@@ -118,10 +122,12 @@ public final class ShippingService implements ShardService {
             if (session != null
                     && isActiveRemote(source, senderIncarnation)
                     && shard.getEngine().needsEarlyMassCancel(massCancel)
+                    && !unappliedMassCancels.containsMassCancel(massCancel)
                     && diskGuard.admitEarlyMassCancel(massCancel.accountId(), massCancel.instrumentId())) {
                 earlyCancelCounter.increment();
                 int length = commands.writeEarlyMassCancel(massCancel);
                 shard.propose(commands.getBuffer(), 0, length);
+                unappliedMassCancels.addMassCancel(massCancel);
             }
         }
 

@@ -7,9 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.clock.ReferenceSource;
 import dev.mulberry.clock.TimeEstimate;
+import dev.mulberry.engine.PendingMassCancel;
 import dev.mulberry.engine.PostingQuota;
+import dev.mulberry.node.runtime.Address;
 import dev.mulberry.protocol.PostingState;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,7 +76,7 @@ class EarlyCancelTest {
     }
 
     @Test
-    void massCancelOvertakesABacklogAndSparesALaterOrder() {
+    void massCancelOvertakesABacklogAndSparesTheOrderThatFollowsItsArrival() {
         sites.postOffer(A, 900_000_000);
         sites.runLoad(500, 1);
         sites.network.isolateSite(C);
@@ -82,12 +85,13 @@ class EarlyCancelTest {
         long backlogEndIndex = sites.getEngine(A).getLastIndex(A);
         sites.sendMassCancel(A);
         sites.advanceMillis(1500);
-        long laterOrderId = sites.placeRestingOrder(C);
+        long cutOffOrderId = sites.placeRestingOrder(C);
         sites.advanceMillis(100);
         assertThat(sites.isFillable(C, orderId)).isTrue();
         sites.network.healLinks();
 
-        sites.waitUntil(() -> !sites.isFillable(C, orderId));
+        sites.waitUntil(() -> !sites.isFillable(C, orderId) && !sites.isFillable(C, cutOffOrderId));
+        long laterOrderId = sites.placeRestingOrder(C);
 
         assertThat(sites.getEngine(C).getLastIndex(A)).isLessThan(backlogEndIndex);
         sites.waitUntilConverged();
@@ -95,7 +99,44 @@ class EarlyCancelTest {
     }
 
     @Test
-    void massCancelIsNotLoggedAheadOfATombstoneOfItsAccount() {
+    void massCancelWithATombstoneIsRelayedAheadOfBothBacklogs() {
+        sites.postOffer(A, 900_000_000);
+        sites.runLoad(500, 1);
+        sites.network.isolateSite(A);
+        sites.network.isolateSite(C);
+        sites.placeRestingOrder(C, RESTING_ORDER_ID);
+        sites.runLoad(5000, 1);
+        long backlogEndIndex = sites.getEngine(A).getLastIndex(A);
+        sites.withdrawRequest(A, WITHDRAWN_ORDER_ID);
+        sites.sendMassCancel(A);
+        sites.advanceMillis(100);
+        sites.network.healLinks();
+        sites.network.cutLink(A, C);
+
+        sites.waitUntil(() -> !sites.isFillable(C, RESTING_ORDER_ID));
+
+        assertThat(sites.getEngine(B).getLastIndex(A)).isLessThan(backlogEndIndex);
+    }
+
+    @Test
+    void earlyMassCancelIsProposedOnceHoweverOftenItArrivesBeforeItIsApplied() {
+        int destination = Address.ofShard(sites.getShard(B).getNodeContext().getNodeId(), 0);
+        List<PendingMassCancel> copies = List.of(PendingMassCancel.createApplied(1, 7, 0, 9));
+        for (int site : List.of(A, C, A, C)) {
+            new ShippingSender(sites.getShard(site)).sendEarlyMassCancels(destination, copies);
+        }
+
+        sites.advanceMillis(200);
+
+        assertThat(sites.getShard(B).getCounter("shipping_early_cancels")).isOne();
+        assertThat(sites.getEngine(B).needsEarlyMassCancel(PendingMassCancel.createApplied(1, 6, 0, 9)))
+                .as("a lower id of the sender that the message named")
+                .isFalse();
+    }
+
+    @Test
+    void massCancelOfRules5IsNotLoggedAheadOfATombstoneOfItsAccount() {
+        sites.rulesVersion = 5;
         long backlogEndIndex = cancelAllBehindABacklog();
 
         sites.waitUntil(() -> sites.hasAppliedLastMassCancel(C));
@@ -103,8 +144,10 @@ class EarlyCancelTest {
         assertThat(sites.getEngine(C).getLastIndex(A)).isGreaterThan(backlogEndIndex);
     }
 
-    @Test
-    void massCancelWithATombstoneEndsARemoteOrderAheadOfABacklog() {
+    @ParameterizedTest
+    @ValueSource(ints = {5, 6})
+    void massCancelWithATombstoneEndsARemoteOrderAheadOfABacklog(int rulesVersion) {
+        sites.rulesVersion = rulesVersion;
         long backlogEndIndex = cancelAllBehindABacklog();
 
         sites.waitUntil(() -> !sites.isFillable(C, RESTING_ORDER_ID));

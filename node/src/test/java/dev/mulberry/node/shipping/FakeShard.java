@@ -96,6 +96,7 @@ final class FakeShard extends InMemoryLeader {
         nextStepNanos = nowNanos + stepIntervalNanos;
         if (entry.hasCommands() || (isOriginLogVerified && engine.getNextDeadlineNanos() <= nowNanos)) {
             entry.writeHeader(sites.getWallNanos() + clockOffsetNanos, nowNanos, isOriginLogVerified);
+            entry.setRulesVersion(sites.rulesVersion);
             byte[] bytes = new byte[entry.getLength()];
             entry.getBuffer().getBytes(0, bytes);
             entry.reset();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.clock.TimeSource;
 import dev.mulberry.engine.CommandWriter;
+import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.engine.PendingMassCancel;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.cancel.MassCancels;
@@ -49,6 +50,7 @@ final class ThreeSites implements TimeSource {
     final RandomGenerator random;
     final FakeNetwork network;
     double busyShare;
+    int rulesVersion = EntryWriter.MAX_RULES_VERSION;
 
     /** Background tasks, such as reads of history, complete only at this interval. */
     int backgroundIntervalMillis = 1;
