@@ -7,6 +7,8 @@ import dev.mulberry.client.model.Request;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventCodec;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.MessageHeaders;
@@ -14,7 +16,9 @@ import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.node.shard.ShardService;
+import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.protocol.Protocol;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Recorder;
 import dev.mulberry.simulator.runtime.Scheduler;
@@ -26,21 +30,23 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Connects the safety checkers to the replicas and the clients of one simulation. */
 public final class Checkers {
+    /** A shard remembers one mass cancel for this many requests, and at least {@link #MIN_RETAINED_MASS_CANCEL_COUNT}. */
+    private static final int RETAINED_REQUESTS_PER_MASS_CANCEL = 32;
+
+    private static final int MIN_RETAINED_MASS_CANCEL_COUNT = 256;
+
     private final CommittedLogs logs = new CommittedLogs();
     private final EscrowChecker escrowChecker = new EscrowChecker(logs);
     private final MatchingChecker matchingChecker = new MatchingChecker();
     private final TimestampChecker timestampChecker = new TimestampChecker();
     private final RequestChecker requestChecker = new RequestChecker(logs);
     private final AnswerChecker answerChecker = new AnswerChecker(logs);
-    private final WithdrawalChecker withdrawalChecker = new WithdrawalChecker(requestChecker);
     private final StoppedPostingChecker stoppedPostingChecker = new StoppedPostingChecker();
     private final DeadlineChecker deadlineChecker = new DeadlineChecker();
-    private final ClockOffsets clockOffsets;
-    private final MassCancelAgeChecker massCancelAgeChecker;
+    private final MassCancelModel massCancelModel;
+    private final MassCancelChecker massCancelChecker;
     private final OperatorCommands operatorCommands;
     private final OperatorChangeChecker operatorChangeChecker;
-    private final MissedChangeChecker missedChangeChecker;
-    private final RepeatedChangeChecker repeatedChangeChecker;
     private final List<SessionChecker> sessionCheckers = new ArrayList<>();
     private final ClusterSettings settings;
     private final Scheduler scheduler;
@@ -51,12 +57,11 @@ public final class Checkers {
         this.settings = settings;
         this.scheduler = scheduler;
         this.recorder = recorder;
-        clockOffsets = new ClockOffsets(scheduler, () -> nodes.get());
-        massCancelAgeChecker = new MassCancelAgeChecker(clockOffsets);
+        massCancelModel = new MassCancelModel(Math.max(
+                MIN_RETAINED_MASS_CANCEL_COUNT, computeRetainedRequestCount() / RETAINED_REQUESTS_PER_MASS_CANCEL));
+        massCancelChecker = new MassCancelChecker(massCancelModel, logs);
         operatorCommands = new OperatorCommands(scheduler, () -> nodes.get());
-        operatorChangeChecker = new OperatorChangeChecker(operatorCommands, clockOffsets, scheduler);
-        missedChangeChecker = new MissedChangeChecker(operatorCommands);
-        repeatedChangeChecker = new RepeatedChangeChecker(operatorCommands, clockOffsets, logs);
+        operatorChangeChecker = new OperatorChangeChecker(operatorCommands, massCancelModel, logs);
     }
 
     /** The cluster is created after its checkers. */
@@ -103,8 +108,8 @@ public final class Checkers {
         return escrowChecker;
     }
 
-    WithdrawalChecker getWithdrawalChecker() {
-        return withdrawalChecker;
+    MassCancelChecker getMassCancelChecker() {
+        return massCancelChecker;
     }
 
     RequestChecker getRequestChecker() {
@@ -113,20 +118,35 @@ public final class Checkers {
 
     /** Returns whether {@code request} has run, and is still within the age and the count for which its shard must keep its answers. */
     boolean isRemembered(int accountId, Request request) {
-        EngineSettings defaults = EngineSettings.createDefault(0, settings.getSiteCount());
-        int capacity = Integer.highestOneBit(settings.nodeSettings().scaleSize(defaults.maxRetainedRequests(), 128));
+        long retentionNanos = EngineSettings.createDefault(0, 1).requestRetentionNanos();
         return requestChecker.hasRecentlyStarted(
-                accountId, request, scheduler.getWallNanos() - defaults.requestRetentionNanos(), capacity);
+                accountId, request, scheduler.getWallNanos() - retentionNanos, computeRetainedRequestCount());
     }
 
     void recordRequest(TrackedRequest<?> tracked, long firstIdOfSession) {
-        requestChecker.recordRequest(tracked, scheduler.getWallNanos(), firstIdOfSession);
+        requestChecker.recordRequest(tracked, scheduler.getWallNanos());
         matchingChecker.recordRequest(tracked);
-        RequestKey request =
-                new RequestKey(tracked.getAccountId(), tracked.getRequest().requestId());
-        withdrawalChecker.recordSend(request);
-        massCancelAgeChecker.recordSend(request, scheduler.getWallNanos());
+        massCancelChecker.recordSend(tracked.getAccountId(), tracked.getRequest(), firstIdOfSession);
         deadlineChecker.recordRequest(tracked);
+    }
+
+    /** A client does not know the incarnation of {@code site}, so this ignores a site that was ever lost. */
+    void recordMassCancelAcceptance(int site, int accountId, Request massCancel, boolean isFromSender) {
+        Instrument instrument = massCancel.instrument();
+        for (int shard = 0; shard < settings.shardCount() && !logs.isLost(site, 0); shard++) {
+            if (instrument == null || instrument.shard() == shard) {
+                massCancelChecker.recordAcceptance(
+                        new TimestampChecker.ViewKey(site, 0, shard),
+                        new RequestKey(accountId, massCancel.requestId()),
+                        instrument == null ? Protocol.ALL_INSTRUMENTS : instrument.id(),
+                        isFromSender);
+            }
+        }
+    }
+
+    private int computeRetainedRequestCount() {
+        int productionCount = EngineSettings.createDefault(0, 1).maxRetainedRequests();
+        return Integer.highestOneBit(settings.nodeSettings().scaleSize(productionCount, 128));
     }
 
     private final class ReplicaObserver implements ShardService {
@@ -140,42 +160,22 @@ public final class Checkers {
         public void onEvent(int origin, long index, long runningHash, Event event) {
             int site = shard.getNodeContext().getSite();
             ShardEngine engine = shard.getEngine();
-            if (!logs.recordApplication(site, shard.getShardId(), origin, index, runningHash)) {
+            CommittedEvent committed = logs.recordApplication(site, shard.getShardId(), origin, index, runningHash);
+            if (committed == null) {
                 long position = LogPosition.pack(engine.getIncarnationAt(origin, index), index);
-                checkCommit(
-                        site,
-                        new CommittedEvent(
-                                new EventId(shard.getShardId(), origin, position), runningHash, copyEvent(event)));
+                committed = new CommittedEvent(
+                        new EventId(shard.getShardId(), origin, position), runningHash, copyEvent(event));
+                checkCommit(site, committed);
             }
-            withdrawalChecker.recordApplication(getViewKey(), shard.getShardId(), event);
+            massCancelModel.recordApplication(getViewKey(), committed);
             stoppedPostingChecker.recordApplication(getViewKey(), event, engine);
-            operatorChangeChecker.checkApplication(getViewKey(), origin, runningHash, event, engine);
+            operatorChangeChecker.checkApplication(getViewKey(), committed, engine);
             timestampChecker.checkApplication(getViewKey(), origin, index, event, engine.getFrontier());
         }
 
         @Override
-        public void onCancelDeferred(int accountId, long requestId, int instrumentId, long targetRequestId) {
-            if (targetRequestId == 0) {
-                RequestKey request = new RequestKey(accountId, requestId);
-                withdrawalChecker.recordDeferral(getViewKey(), request, instrumentId, shard.getEngine());
-                massCancelAgeChecker.recordDeferral(getViewKey(), request);
-            }
-        }
-
-        @Override
-        public void onRequestApplied() {
-            massCancelAgeChecker.recordRequestEnd();
-        }
-
-        @Override
-        public void onControlCommandApplied() {
-            massCancelAgeChecker.checkCopySources();
-        }
-
-        @Override
         public void onEntryWork(int inputCount, long rowCount) {
-            massCancelAgeChecker.checkCopySources();
-            operatorChangeChecker.recordEntry(getViewKey(), shard.getEngine());
+            operatorChangeChecker.recordDisabledAccounts(getViewKey(), shard.getEngine());
             MatchingChecker.checkEntryWork(shard.getEngine(), inputCount, rowCount);
         }
 
@@ -199,7 +199,6 @@ public final class Checkers {
         @Override
         public long poll(long nowNanos) {
             if (shard.isLeader()) {
-                clockOffsets.sampleClocks();
                 deadlineChecker.recordWallReading(
                         shard.getShardId(),
                         shard.getNodeContext().getSite(),
@@ -216,11 +215,12 @@ public final class Checkers {
             timestampChecker.checkCommit(getViewKey(), committed, scheduler.getWallNanos());
             requestChecker.checkCommit(committed);
             operatorCommands.recordCommit(getViewKey(), shard);
-            operatorChangeChecker.checkCommit(getViewKey(), committed, shard);
-            missedChangeChecker.checkCommit(
-                    getViewKey(), committed, shard.getEngine().getRulesVersion(), scheduler.getWallNanos());
-            repeatedChangeChecker.checkCommit(getViewKey(), committed, shard);
-            massCancelAgeChecker.checkCommit(getViewKey(), committed);
+            operatorCommands.hasSeenIds |= committed.event().getType() == EventType.VENUE_CLOSED
+                    ? committed.event().get(EventField.EPOCH) < 0
+                    : committed.event().getRequestId() < 0;
+            massCancelModel.recordApplication(getViewKey(), committed);
+            massCancelChecker.checkCommit(getViewKey(), committed);
+            operatorChangeChecker.checkCommit(getViewKey(), committed, shard, scheduler.getWallNanos());
             escrowChecker.checkCommit(committed);
             deadlineChecker.checkCommit(
                     committed,
@@ -229,7 +229,6 @@ public final class Checkers {
                     scheduler.getWallNanos());
             answerChecker.checkCommit(committed);
             stoppedPostingChecker.checkCommit(getViewKey(), committed);
-            withdrawalChecker.checkCommit(getViewKey(), committed, shard.getEngine(), scheduler.getWallNanos());
         }
 
         private TimestampChecker.ViewKey getViewKey() {

@@ -59,7 +59,11 @@ public final class CommittedLogs {
     }
 
     boolean isFromLostSite(CommittedEvent event) {
-        return event.getIncarnation() < lostIncarnationCounts[event.id().origin()];
+        return isLost(event.id().origin(), event.getIncarnation());
+    }
+
+    boolean isLost(int site, int incarnation) {
+        return incarnation < lostIncarnationCounts[site];
     }
 
     void recordSiteReplacement(int site) {
@@ -88,13 +92,14 @@ public final class CommittedLogs {
         return eventsById.get(id);
     }
 
-    /** Records that {@code site} applied an event, and returns false if no site has applied it before. */
-    boolean recordApplication(int site, int shard, int origin, long index, long runningHash) {
+    /** Records that {@code site} applied an event, and returns it unless no site has applied it before. */
+    @Nullable
+    CommittedEvent recordApplication(int site, int shard, int origin, long index, long runningHash) {
         CommittedEvent known = eventsByPrefix.get(new Prefix(shard, origin, index, runningHash));
         if (known != null && site != origin) {
             importedIds.add(known.id());
         }
-        return known != null;
+        return known;
     }
 
     void addEvent(int site, CommittedEvent event) {

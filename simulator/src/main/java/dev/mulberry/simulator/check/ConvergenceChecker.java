@@ -51,7 +51,8 @@ public final class ConvergenceChecker {
         return findUnreadyNode(nodes)
                 .or(this::findMissingReplica)
                 .or(this::findLaggingReplica)
-                .or(this::findMissingDelivery);
+                .or(this::findMissingDelivery)
+                .or(checkers.getMassCancelChecker()::findUnendedRequest);
     }
 
     /** Checks that replicas at one index have one state, and that each site's ledger agrees with the committed fills. */

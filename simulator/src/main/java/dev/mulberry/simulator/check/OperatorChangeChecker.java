@@ -2,204 +2,222 @@ package dev.mulberry.simulator.check;
 
 import static dev.mulberry.simulator.runtime.Violation.require;
 
+import dev.mulberry.client.model.EventId;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.reference.RestrictionVersion;
+import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shard.Shard;
-import dev.mulberry.protocol.Protocol;
-import dev.mulberry.simulator.check.OperatorCommand.Scope;
+import dev.mulberry.protocol.Reason;
 import dev.mulberry.simulator.check.TimestampChecker.ViewKey;
-import dev.mulberry.simulator.runtime.Scheduler;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
-/** Checks that a site runs each close and disable, even one that has ended, and before any event that followed it at another site. */
+/**
+ * Checks closes and disables against the operators' commands. Commands with one scope and id are one change. It ends what each site
+ * accepted before that site had any of them, and nothing later. A site runs it before any event that followed it elsewhere.
+ */
 final class OperatorChangeChecker {
-    static final int FIRST_RULES_VERSION = 5;
-    static final long MAX_CLOCK_DIFFERENCE_NANOS = 1_000_000_000;
+    private static final int FIRST_RULES_VERSION = 5;
 
-    private record EventKey(int shardId, int origin, long runningHash) {}
-
-    /** What an event's origin had applied when it logged the event. */
-    private record Restrictions(int closeCount, List<Integer> disabledAccountIds, RestrictionVersion version) {}
-
-    /** The true times at which a shard ran a change and lifted it. It logs a close before it applies the halt of {@code controlVersion}. */
-    private record Run(long startNanos, long endNanos, long controlVersion) {}
-
-    /** One shard at one site. */
-    private static final class View {
-        final Map<Scope, Run> lastRuns = new HashMap<>();
-        final Set<Integer> remotelyDisabledAccountIds = new HashSet<>();
-
-        /** The site's version when the shard last lifted each restriction. A change that it had by then prolonged that restriction. */
-        final Map<Scope, RestrictionVersion> versionsAtEnd = new HashMap<>();
-
-        RestrictionVersion expectedVersion = RestrictionVersion.INITIAL;
-
-        /** The changes that preceded the shard's first request, and so had nothing to end. A replacement starts with some. */
-        @Nullable
-        RestrictionVersion initialVersion;
+    /**
+     * The first event of a posting or order.
+     *
+     * @param minVersion the changes that its shard had certainly run
+     * @param maxVersion the changes that its site may have had
+     */
+    private record Start(
+            CommittedEvent committed,
+            long trueWallNanos,
+            int rulesVersion,
+            RestrictionVersion minVersion,
+            RestrictionVersion maxVersion) {
+        boolean isInScope(OperatorCommand command) {
+            Event event = committed.event();
+            return command.scope.coversRequest(event.getAccountId(), event.getType() == EventType.POSTED);
+        }
     }
 
-    private final Map<EventKey, Restrictions> restrictionsByEvent = new HashMap<>();
-    private final Map<ViewKey, View> views = new HashMap<>();
+    private record AccountLog(int accountId, int shard, int origin) {}
+
+    private final Map<RequestKey, Start> starts = new HashMap<>();
+    private final Set<RequestKey> restingOrders = new HashSet<>();
+    private final Map<EventId, RestrictionVersion> versionsByEvent = new HashMap<>();
+
+    /** The changes that each shard has run, or that preceded an event which it has applied. */
+    private final Map<ViewKey, RestrictionVersion> dueVersions = new HashMap<>();
+
+    private final Map<ViewKey, Long> closeTimestamps = new HashMap<>();
+
+    /** The last index that any site has had while the account was disabled there. */
+    private final Map<AccountLog, Long> lastDisabledIndexes = new HashMap<>();
+
     private final OperatorCommands commands;
-    private final ClockOffsets clockOffsets;
-    private final Scheduler scheduler;
+    private final MassCancelModel massCancels;
+    private final CommittedLogs logs;
 
-    OperatorChangeChecker(OperatorCommands commands, ClockOffsets clockOffsets, Scheduler scheduler) {
+    OperatorChangeChecker(OperatorCommands commands, MassCancelModel massCancels, CommittedLogs logs) {
         this.commands = commands;
-        this.clockOffsets = clockOffsets;
-        this.scheduler = scheduler;
+        this.massCancels = massCancels;
+        this.logs = logs;
     }
 
-    void checkCommit(ViewKey key, CommittedEvent committed, Shard shard) {
-        View view = getView(key);
+    void checkCommit(ViewKey view, CommittedEvent committed, Shard shard, long trueWallNanos) {
         Event event = committed.event();
         ShardEngine engine = shard.getEngine();
-        recordRun(view, event, shard);
+        RequestKey request = new RequestKey(event.getAccountId(), event.getRequestId());
+        RestrictionVersion version = commands.getAppliedVersion(view);
+        recordDisabledAccounts(view, engine);
         if (engine.getRulesVersion() < FIRST_RULES_VERSION) {
             return;
         }
-        view.expectedVersion = OperatorCommand.mergeVersions(view.expectedVersion, commands.getAppliedVersion(key));
-        if (view.initialVersion == null && RequestChecker.isStart(event)) {
-            view.initialVersion = commands.readVersion(key.site());
+        versionsByEvent.put(committed.id(), version);
+        dueVersions.merge(view, version, OperatorCommand::mergeVersions);
+        if (RequestChecker.isStart(event)) {
+            starts.put(
+                    request,
+                    new Start(
+                            committed,
+                            trueWallNanos,
+                            engine.getRulesVersion(),
+                            version,
+                            commands.readVersion(view.site())));
         }
-        if (event.getType() == EventType.FILL) {
-            checkFill(key, committed);
+        switch (event.getType()) {
+            case FILL -> checkFill(view, committed, engine);
+            case VENUE_CLOSED -> closeTimestamps.put(view, event.getTimestamp());
+            case ORDER_RESTING -> restingOrders.add(request);
+            case ORDER_EXPIRED -> {
+                // A halt alone expires a queued order.
+                if (event.getReason() == Reason.HALTED
+                        && (restingOrders.contains(request) || !engine.isHalted(event.getInstrumentId()))) {
+                    checkEnd(committed, request, shard);
+                }
+            }
+            case CANCEL_PENDING, ORDER_CANCELLED -> {
+                if (event.getRequestId() == 0) {
+                    checkEnd(committed, new RequestKey(event.getAccountId(), event.getTargetRequestId()), shard);
+                }
+            }
+            default -> {}
         }
-        restrictionsByEvent.put(
-                new EventKey(key.shard(), committed.id().origin(), committed.runningHash()),
-                new Restrictions(
-                        engine.getCloseCount(),
-                        IntStream.of(engine.getDisabledAccountIds()).boxed().toList(),
-                        commands.getAppliedVersion(key)));
     }
 
-    void checkApplication(ViewKey key, int origin, long runningHash, Event event, ShardEngine engine) {
-        Restrictions expected = restrictionsByEvent.get(new EventKey(key.shard(), origin, runningHash));
-        if (expected != null && engine.getRulesVersion() >= FIRST_RULES_VERSION) {
-            require(
-                    engine.getCloseCount() >= expected.closeCount() || maySkipClose(key, expected.closeCount()),
-                    "%s applied %s before close %d, which preceded it",
-                    key,
-                    event,
-                    expected.closeCount());
-            View view = getView(key);
-            view.remotelyDisabledAccountIds.addAll(expected.disabledAccountIds());
-            view.expectedVersion = OperatorCommand.mergeVersions(view.expectedVersion, expected.version());
+    /** Sees each event of any origin at every replica that applies it. */
+    void checkApplication(ViewKey view, CommittedEvent committed, ShardEngine engine) {
+        RestrictionVersion version = versionsByEvent.get(committed.id());
+        RestrictionVersion dueVersion = dueVersions.getOrDefault(view, RestrictionVersion.INITIAL);
+        if (version == null || engine.getRulesVersion() < FIRST_RULES_VERSION) {
+            return;
         }
-    }
-
-    /** Sees every replica after each entry, because an enable logs no event. */
-    void recordEntry(ViewKey key, ShardEngine engine) {
-        View view = getView(key);
-        for (Map.Entry<Scope, Run> entry : view.lastRuns.entrySet()) {
-            Run run = entry.getValue();
-            if (run.endNanos() == Long.MAX_VALUE
-                    && engine.getControlVersion() >= run.controlVersion()
-                    && !isRestricted(engine, entry.getKey())) {
-                entry.setValue(new Run(run.startNanos(), scheduler.getWallNanos(), run.controlVersion()));
-                view.versionsAtEnd.put(entry.getKey(), commands.readVersion(key.site()));
+        RestrictionVersion mergedVersion = OperatorCommand.mergeVersions(dueVersion, version);
+        if (!mergedVersion.equals(dueVersion)) {
+            dueVersions.put(view, mergedVersion);
+            RestrictionVersion siteVersion = commands.readVersion(view.site());
+            for (OperatorCommand command : commands.getChanges()) {
+                require(
+                        command.hasFailed || !command.isIncludedIn(version) || !command.isAbsentFrom(siteVersion),
+                        "%s applied %s before %s, which preceded it",
+                        view,
+                        committed,
+                        command);
             }
         }
     }
 
-    private void checkFill(ViewKey key, CommittedEvent fill) {
-        View view = getView(key);
-        // Unlike the next rule, this one covers a command without an answer. It cannot tell what preceded a
-        // replacement.
-        for (int accountId : view.remotelyDisabledAccountIds) {
+    /** Sees every replica after each entry too, because a shard that may not stamp logs no event for a disable. */
+    void recordDisabledAccounts(ViewKey view, ShardEngine engine) {
+        for (int accountId : engine.getDisabledAccountIds()) {
+            for (int origin = 0; origin < NodeId.MAX_SITE_COUNT; origin++) {
+                lastDisabledIndexes.merge(
+                        new AccountLog(accountId, view.shard(), origin), engine.getLastIndex(origin), Math::max);
+            }
+        }
+    }
+
+    private void checkFill(ViewKey view, CommittedEvent fill, ShardEngine engine) {
+        Event event = fill.event();
+        require(!engine.isHalted(event.getInstrumentId()), "fill during a halt: %s", fill);
+        require(
+                Arrays.stream(engine.getDisabledAccountIds())
+                        .noneMatch(id -> id == event.getAccountId() || id == event.getPostingAccountId()),
+                "fill of a disabled account: %s",
+                fill);
+        Start order = starts.get(new RequestKey(event.getAccountId(), event.getRequestId()));
+        Start posting =
+                starts.get(new RequestKey(event.getPostingAccountId(), event.get(EventField.POSTING_REQUEST_ID)));
+        require(
+                order == null || order.committed().event().getTimestamp() > closeTimestamps.getOrDefault(view, 0L),
+                "order filled after the close: %s",
+                fill);
+        RestrictionVersion dueVersion = dueVersions.getOrDefault(view, RestrictionVersion.INITIAL);
+        for (OperatorCommand command : commands.getChanges()) {
+            if (!command.hasFailed && command.isIncludedIn(dueVersion)) {
+                Stream.of(order, posting)
+                        .filter(Objects::nonNull)
+                        .forEach(start -> require(
+                                !mustEnd(command, start),
+                                "%s follows %s, which ends %s",
+                                fill,
+                                command,
+                                start.committed()));
+            }
+        }
+    }
+
+    /** Rules version 5 numbers and dates its changes, and promises only to end what was accepted before the command. */
+    private boolean mustEnd(OperatorCommand command, Start start) {
+        boolean hasId =
+                command.hasId && start.rulesVersion() >= OperatorCommand.ID_RULES_VERSION && commands.hasSeenIds;
+        return start.isInScope(command)
+                && commands.findSameChange(command)
+                        .allMatch(same -> start.trueWallNanos() < same.sendNanos
+                                || (hasId && same.isAbsentFrom(start.maxVersion())));
+    }
+
+    private boolean mayEnd(OperatorCommand command, Start start) {
+        return start.isInScope(command)
+                && !command.isIncludedIn(start.minVersion())
+                && commands.findSameChange(command)
+                        .noneMatch(same -> !same.hasFailed && same.isIncludedIn(start.minVersion()));
+    }
+
+    private void checkEnd(CommittedEvent end, RequestKey target, Shard shard) {
+        Start start = starts.get(target);
+        if (start != null && commands.getChanges().stream().anyMatch(start::isInScope)) {
             require(
-                    view.lastRuns.containsKey(new Scope(accountId, true)) || fill.getIncarnation() > 0,
-                    "%s follows a disable of account %d, which its site has not withdrawn",
-                    fill,
-                    accountId);
-        }
-        for (OperatorCommand change : commands.getChanges()) {
-            boolean isDue = !change.hasFailed
-                    && !change.mayBeRepeat
-                    && change.isIncludedIn(view.expectedVersion)
-                    && view.initialVersion != null
-                    && change.isAbsentFrom(view.initialVersion);
-            require(!isDue || isCompleted(key, change), "%s follows %s, which its site has not run", fill, change);
+                    commands.getChanges().stream().anyMatch(command -> mayEnd(command, start))
+                            || hasOtherCause(target, start.committed(), shard),
+                    "%s ends %s, which its site accepted after every close and disable",
+                    end,
+                    start.committed());
         }
     }
 
-    /** Returns whether the shard has run or may skip {@code change}, or the same one from the other side of a cut. */
-    private boolean isCompleted(ViewKey key, OperatorCommand change) {
-        Run run = getView(key).lastRuns.get(change.scope);
-        if (run == null) {
-            return false;
-        }
-        return run.endNanos() == Long.MAX_VALUE
-                || !change.isAbsentFrom(
-                        getView(key).versionsAtEnd.getOrDefault(change.scope, RestrictionVersion.INITIAL))
-                || commands.getChanges().stream()
-                        .filter(other -> other.equals(change)
-                                || (other.scope.includesScope(change.scope)
-                                        && !other.isIncludedIn(change.versionAtSend)))
-                        .anyMatch(other ->
-                                run.startNanos() >= other.sendNanos || maySkipChange(key, other, change.scope, run));
-    }
-
-    private boolean maySkipClose(ViewKey key, int closeCount) {
-        Run run = getView(key).lastRuns.get(Scope.CLOSE);
-        return run != null
-                && commands.getChanges().stream()
-                        .anyMatch(close -> close.scope.includesScope(Scope.CLOSE)
-                                && (close.answer == null || close.answer.closeCount() >= closeCount)
-                                && maySkipChange(key, close, Scope.CLOSE, run));
-    }
-
-    /** A site may skip a change whose end it has, if {@code earlierRun} was in force for over 1 s after it on the two sites' clocks. */
-    private boolean maySkipChange(ViewKey key, OperatorCommand change, Scope scope, Run earlierRun) {
-        ClockOffsets.Range offsets = clockOffsets.computeRangeSince(change.sendNanos);
-        long marginNanos = isGivenOnBothSides(key, change, scope, earlierRun)
-                ? 0
-                : Math.max(0, MAX_CLOCK_DIFFERENCE_NANOS - (offsets.maxNanos() - offsets.minNanos()));
-        return Math.min(earlierRun.endNanos(), scheduler.getWallNanos()) > change.sendNanos + marginNanos
-                && commands.findEnds(change).anyMatch(end -> !end.isAbsentFrom(commands.readVersion(key.site())));
-    }
-
-    /** Such a change runs once, and {@code earlierRun} is that run if it was still in force. */
-    private boolean isGivenOnBothSides(ViewKey key, OperatorCommand change, Scope scope, Run earlierRun) {
-        return commands.getChanges().stream()
-                .anyMatch(other -> other.site != change.site
-                        && other.scope.includesScope(scope)
-                        && other.sendNanos < earlierRun.endNanos()
-                        && !other.isIncludedIn(change.versionAtSend)
-                        && !other.isAbsentFrom(commands.readVersion(key.site())));
-    }
-
-    private void recordRun(View view, Event event, Shard shard) {
-        Scope startedScope = switch (event.getType()) {
-            case VENUE_CLOSED -> Scope.CLOSE;
-            case POSTINGS_WITHDRAWN -> new Scope(OperatorCommand.ALL_ACCOUNTS, true);
-            case ACCOUNT_WITHDRAWN -> new Scope(event.getAccountId(), true);
-            default -> null;
-        };
-        if (startedScope != null) {
-            long controlVersion = Math.max(
-                    shard.getEngine().getControlVersion(),
-                    shard.getNodeContext().getReferenceData().getVersion());
-            view.lastRuns.put(startedScope, new Run(scheduler.getWallNanos(), Long.MAX_VALUE, controlVersion));
-        }
-    }
-
-    private static boolean isRestricted(ShardEngine engine, Scope scope) {
-        return scope.accountId() == OperatorCommand.ALL_ACCOUNTS
-                ? engine.isHalted(Protocol.ALL_INSTRUMENTS)
-                : IntStream.of(engine.getDisabledAccountIds()).anyMatch(accountId -> accountId == scope.accountId());
-    }
-
-    private View getView(ViewKey key) {
-        return views.computeIfAbsent(key, _ -> new View());
+    /**
+     * Requests also end with a delisting, with the retirement of the site of a posting that has a suspension timeout, at a site where the
+     * account is still disabled, and beyond the limits of mass cancels.
+     */
+    private boolean hasOtherCause(RequestKey target, CommittedEvent start, Shard shard) {
+        Event event = start.event();
+        AccountLog log = new AccountLog(
+                target.accountId(), start.id().shard(), start.id().origin());
+        MassCancelModel.Start modelStart = massCancels.findStart(target).orElseThrow();
+        return shard.getNodeContext().getReferenceData().isDelisted(event.getInstrumentId())
+                || (event.getType() == EventType.POSTED
+                        && event.get(EventField.SUSPEND_AFTER_MILLIS) > 0
+                        && logs.isFromLostSite(start))
+                || start.getIndex() <= lastDisabledIndexes.getOrDefault(log, 0L)
+                || massCancels
+                        .findMassCancels(modelStart)
+                        .anyMatch(massCancel ->
+                                massCancel.id < 0 && massCancels.mayEndBeyondLimits(massCancel, modelStart));
     }
 }

@@ -1,52 +1,47 @@
 package dev.mulberry.simulator.check;
 
-import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.reference.RestrictionVersion;
 import dev.mulberry.node.runtime.NodeId;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One attempt of a close or disable, or of the resume or enable that ends one. Times are true times. */
+/** One attempt of a close or disable. Times are true times. */
 final class OperatorCommand {
     static final int ALL_ACCOUNTS = -1;
 
+    /** Earlier rules ignore the id of a command. */
+    static final int ID_RULES_VERSION = 6;
+
     /** What a close or disable ends: the orders of {@code accountId}, and perhaps its postings. */
     record Scope(int accountId, boolean coversPostings) {
-        static final Scope CLOSE = new Scope(ALL_ACCOUNTS, false);
-
         boolean coversRequest(int requestAccountId, boolean isPosting) {
             return (accountId == ALL_ACCOUNTS || accountId == requestAccountId) && (coversPostings || !isPosting);
         }
-
-        boolean includesScope(Scope other) {
-            return accountId == other.accountId && (coversPostings || !other.coversPostings);
-        }
     }
-
-    /** The state at the success of this attempt or, if it failed, of a later one. */
-    record Answer(long wallNanos, int closeCount, List<RestrictionVersion> versionsBySite) {}
 
     final int site;
     final Scope scope;
     final long sendNanos;
     final RestrictionVersion versionAtSend;
 
-    /** The venue was halted, or the account disabled, at {@link #site}. */
-    final boolean mayBeRepeat;
+    /** The operator's {@code --id}, or empty if the site draws one. */
+    final String id;
 
+    /** Whether every shard had the rules that honour {@link #id}. */
+    final boolean hasId;
+
+    /** The version of {@link #site} at the success of this attempt or, if it failed, of a later one. */
     @Nullable
-    Answer answer;
+    RestrictionVersion versionAtAnswer;
 
     boolean hasFailed;
 
-    OperatorCommand(int site, Scope scope, long sendNanos, ReferenceData dataAtSend) {
+    OperatorCommand(int site, Scope scope, String id, boolean hasId, long sendNanos, RestrictionVersion versionAtSend) {
         this.site = site;
         this.scope = scope;
+        this.id = id;
+        this.hasId = hasId;
         this.sendNanos = sendNanos;
-        versionAtSend = dataAtSend.getRestrictionVersion();
-        mayBeRepeat = scope.accountId() == ALL_ACCOUNTS
-                ? dataAtSend.isVenueHalted()
-                : dataAtSend.isDisabled(scope.accountId());
+        this.versionAtSend = versionAtSend;
     }
 
     static int getSequence(RestrictionVersion version, int site) {
@@ -61,9 +56,7 @@ final class OperatorCommand {
 
     /** Returns whether {@code version} certainly includes any change that this attempt has made. */
     boolean isIncludedIn(RestrictionVersion version) {
-        return answer != null
-                && getSequence(version, site)
-                        >= getSequence(answer.versionsBySite().get(site), site);
+        return versionAtAnswer != null && getSequence(version, site) >= getSequence(versionAtAnswer, site);
     }
 
     /** Returns whether {@code version} certainly lacks that change. */
@@ -73,6 +66,7 @@ final class OperatorCommand {
 
     @Override
     public String toString() {
-        return "the command for " + scope + " that site " + NodeId.formatSiteName(site) + " was sent at " + sendNanos;
+        return "the command for " + scope + " with id '" + id + "' that site " + NodeId.formatSiteName(site)
+                + " was sent at " + sendNanos;
     }
 }

@@ -3,7 +3,6 @@ package dev.mulberry.simulator.check;
 import dev.mulberry.node.reference.Account;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.reference.RestrictionVersion;
-import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.simulator.check.OperatorCommand.Scope;
 import dev.mulberry.simulator.check.TimestampChecker.ViewKey;
@@ -18,10 +17,9 @@ import java.util.Optional;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The closes and disables that operators have sent, the commands that end them, and which of them each site and shard has. */
+/** The closes and disables that operators have sent, and which of them each site and shard has. */
 public final class OperatorCommands {
     /** A replacement's data has fewer versions than its predecessor's. */
     private static final Comparator<ReferenceData> DATA_ORDER = Comparator.comparing(
@@ -30,7 +28,8 @@ public final class OperatorCommands {
             .thenComparingLong(ReferenceData::getVersion);
 
     private final List<OperatorCommand> changes = new ArrayList<>();
-    private final List<OperatorCommand> ends = new ArrayList<>();
+    private final Map<ViewKey, Integer> rulesVersions = new HashMap<>();
+    boolean hasSeenIds;
     private final Map<Integer, ReferenceData> dataBySite = new HashMap<>();
     private final Map<ViewKey, RestrictionVersion> appliedVersions = new HashMap<>();
     private final Scheduler scheduler;
@@ -43,19 +42,24 @@ public final class OperatorCommands {
 
     /** Records an attempt of any command, and returns the consumer of whether it has succeeded. */
     public Consumer<Boolean> beginAttempt(int site, String name, List<List<String>> rows) {
-        List<OperatorCommand> commands = name.equals("close") || name.equals("accounts.disable") ? changes : ends;
-        String argument = rows.stream().flatMap(List::stream).findFirst().orElse("");
+        List<String> arguments = rows.stream().flatMap(List::stream).toList();
+        String argument = arguments.isEmpty() ? "" : arguments.getFirst();
+        String id = arguments.size() > 1 ? arguments.get(1) : "";
+        boolean hasId =
+                rulesVersions.values().stream().allMatch(version -> version >= OperatorCommand.ID_RULES_VERSION);
         Optional<OperatorCommand> attempt = readData(site)
                 .flatMap(data -> parseScope(name, argument, data)
-                        .map(scope -> new OperatorCommand(site, scope, scheduler.getWallNanos(), data)));
-        attempt.ifPresent(commands::add);
-        return hasSucceeded -> attempt.ifPresent(command -> recordOutcome(command, hasSucceeded, commands));
+                        .map(scope -> new OperatorCommand(
+                                site, scope, id, hasId, scheduler.getWallNanos(), data.getRestrictionVersion())));
+        attempt.ifPresent(changes::add);
+        return hasSucceeded -> attempt.ifPresent(command -> recordOutcome(command, hasSucceeded));
     }
 
     /** Sees each event's replica before the checkers do. */
     void recordCommit(ViewKey view, Shard shard) {
         ReferenceData data = shard.getNodeContext().getReferenceData();
         recordData(view.site(), data);
+        rulesVersions.put(view, shard.getEngine().getRulesVersion());
         if (shard.getEngine().getControlVersion() >= data.getVersion()) {
             appliedVersions.merge(view, data.getRestrictionVersion(), OperatorCommand::mergeVersions);
         }
@@ -71,31 +75,28 @@ public final class OperatorCommands {
         return appliedVersions.getOrDefault(view, RestrictionVersion.INITIAL);
     }
 
-    /** Returns the resumes or enables whose site may have had {@code change}. */
-    Stream<OperatorCommand> findEnds(OperatorCommand change) {
-        return ends.stream()
-                .filter(end -> end.scope.accountId() == change.scope.accountId()
-                        && (end.answer == null
-                                || !change.isAbsentFrom(
-                                        end.answer.versionsBySite().get(end.site))));
+    /** Returns {@code command} and the other attempts with its scope and id. */
+    Stream<OperatorCommand> findSameChange(OperatorCommand command) {
+        return changes.stream()
+                .filter(other -> other.equals(command)
+                        || (command.hasId
+                                && other.hasId
+                                && !command.id.isEmpty()
+                                && other.id.equals(command.id)
+                                && other.scope.equals(command.scope)));
     }
 
     RestrictionVersion readVersion(int site) {
         return readData(site).map(ReferenceData::getRestrictionVersion).orElse(RestrictionVersion.INITIAL);
     }
 
-    private void recordOutcome(OperatorCommand command, boolean hasSucceeded, List<OperatorCommand> commands) {
+    private void recordOutcome(OperatorCommand command, boolean hasSucceeded) {
         command.hasFailed = !hasSucceeded;
         if (hasSucceeded) {
-            command.answer = new OperatorCommand.Answer(
-                    scheduler.getWallNanos(),
-                    readData(command.site).orElseThrow().getCloseCount(),
-                    IntStream.range(0, NodeId.MAX_SITE_COUNT)
-                            .mapToObj(this::readVersion)
-                            .toList());
-            for (OperatorCommand earlier : commands) {
-                if (earlier.hasFailed && earlier.answer == null && earlier.site == command.site) {
-                    earlier.answer = command.answer;
+            command.versionAtAnswer = readVersion(command.site);
+            for (OperatorCommand earlier : changes) {
+                if (earlier.hasFailed && earlier.versionAtAnswer == null && earlier.site == command.site) {
+                    earlier.versionAtAnswer = command.versionAtAnswer;
                 }
             }
         }
@@ -116,8 +117,7 @@ public final class OperatorCommands {
     private static Optional<Scope> parseScope(String name, String argument, ReferenceData data) {
         return switch (name) {
             case "close" -> Optional.of(new Scope(OperatorCommand.ALL_ACCOUNTS, argument.equals("cancel-postings")));
-            case "resume" -> Optional.of(Scope.CLOSE).filter(_ -> argument.isEmpty());
-            case "accounts.disable", "accounts.enable" ->
+            case "accounts.disable" ->
                 Optional.ofNullable(data.findAccount(argument))
                         .map(Account::id)
                         .map(accountId -> new Scope(accountId, true));

@@ -22,7 +22,6 @@ final class RequestChecker {
     private static final class Execution {
         final TrackedRequest<?> tracked;
         final long sentWallNanos;
-        final long firstIdOfSession;
 
         /** The number of requests that all clients had sent before this one. */
         final int sendIndex;
@@ -35,9 +34,8 @@ final class RequestChecker {
         boolean hasStarted;
         long filledQuantity;
 
-        Execution(TrackedRequest<?> tracked, long sentWallNanos, long firstIdOfSession, int sendIndex) {
+        Execution(TrackedRequest<?> tracked, long sentWallNanos, int sendIndex) {
             this.sendIndex = sendIndex;
-            this.firstIdOfSession = firstIdOfSession;
             this.tracked = tracked;
             this.sentWallNanos = sentWallNanos;
         }
@@ -50,10 +48,10 @@ final class RequestChecker {
         this.logs = logs;
     }
 
-    void recordRequest(TrackedRequest<?> tracked, long trueWallNanos, long firstIdOfSession) {
+    void recordRequest(TrackedRequest<?> tracked, long trueWallNanos) {
         executions.putIfAbsent(
                 new RequestKey(tracked.getAccountId(), tracked.getRequest().requestId()),
-                new Execution(tracked, trueWallNanos, firstIdOfSession, executions.size()));
+                new Execution(tracked, trueWallNanos, executions.size()));
     }
 
     /** Checks a rejection that tells the client that the request changed nothing. */
@@ -86,13 +84,6 @@ final class RequestChecker {
                 && !execution.tracked.mayHaveReachedLostSite()
                 && execution.sentWallNanos > minWallNanos
                 && executions.size() - execution.sendIndex < requestCount;
-    }
-
-    /** Returns whether one session sent {@code request} and then {@code laterRequestId}. */
-    boolean precedesInSession(RequestKey request, long laterRequestId) {
-        return request.requestId() < laterRequestId
-                && getExecution(request.accountId(), request.requestId()).firstIdOfSession
-                        == getExecution(request.accountId(), laterRequestId).firstIdOfSession;
     }
 
     private static void checkStart(Execution execution, CommittedEvent committed) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks the session of a restarted application, which resends requests that ran or may have run. None is refused as having
  * changed nothing, and each gets its outcome with all fills. {@code OUTCOME_UNKNOWN} needs a cause: the resend was refused before it
- * ran, or the shard may have evicted the request.
+ * ran, the history with its answer is damaged or archived, or the shard may have evicted the request.
  */
 public final class ResendChecker implements SessionListener {
     private final Map<Request, List<Report>> reportsByOpenRequest = new LinkedHashMap<>();
@@ -81,7 +81,9 @@ public final class ResendChecker implements SessionListener {
 
     /** Returns whether {@code detail} gives a cause that does not depend on what the shard remembers. */
     private static boolean hasOtherCause(String detail) {
-        return detail.startsWith("the request may have been executed (") || detail.contains("the session is closed");
+        return detail.startsWith("the request may have been executed (")
+                || detail.contains("its answer could not be read")
+                || detail.contains("the session is closed");
     }
 
     private static boolean isOutcome(Request request, List<Report> reports) {

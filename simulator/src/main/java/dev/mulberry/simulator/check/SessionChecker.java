@@ -74,6 +74,7 @@ public final class SessionChecker implements SessionListener {
     private long[][] reportedPositions = createPositionTable();
     private Consumer<Report> reportObserver = _ -> {};
     private long firstIdOfSession;
+    private int connectedSite;
     private int seenResetCount;
     private boolean hasMissedReports;
     private boolean isConnected;
@@ -249,21 +250,9 @@ public final class SessionChecker implements SessionListener {
     }
 
     @Override
-    public void onCancelRelayed(Request cancel, int site) {
-        // A relayed mass cancel stands for the earlier ones of its scope too.
-        requestsById.values().stream()
-                .map(TrackedRequest::getRequest)
-                .filter(request -> cancel instanceof MassCancel
-                        && request instanceof MassCancel
-                        && request.requestId() <= cancel.requestId()
-                        && Objects.equals(request.instrument(), cancel.instrument()))
-                .forEach(request -> checkers.getWithdrawalChecker()
-                        .recordAcceptance(new RequestKey(accountId, request.requestId())));
-    }
-
-    @Override
     public void onMassCancelAccepted(Request request) {
-        checkers.getWithdrawalChecker().recordAcceptance(new RequestKey(accountId, request.requestId()));
+        recorder.recordOccurrence("client.mass_cancels_accepted", accountId, request);
+        checkers.recordMassCancelAcceptance(connectedSite, accountId, request, /* isFromSender= */ true);
         getRequest(request.requestId()).markFinal(Reason.NONE);
     }
 
@@ -280,6 +269,7 @@ public final class SessionChecker implements SessionListener {
     public void onConnected(LogonDetails logon) {
         recorder.recordOccurrence("client.connections", logon);
         isConnected = true;
+        connectedSite = logon.getSite();
     }
 
     @Override

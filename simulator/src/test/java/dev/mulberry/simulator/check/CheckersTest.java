@@ -16,7 +16,6 @@ import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Recorder;
 import dev.mulberry.simulator.runtime.Scheduler;
 import dev.mulberry.simulator.runtime.Violation;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -27,7 +26,6 @@ class CheckersTest {
     private static final int TRADER = 2;
     private static final Instrument BOND = new Instrument(0, "BOND", 0);
     private static final Order ORDER = Order.buy(1, BOND, 100, 50);
-    private static final TimestampChecker.ViewKey VIEW = new TimestampChecker.ViewKey(0, 0, 0);
 
     private final Scheduler scheduler = new Scheduler(1);
     private final Checkers checkers = new Checkers(ClusterSettings.DEFAULT, scheduler, new Recorder(scheduler, null));
@@ -36,7 +34,6 @@ class CheckersTest {
     private final RequestChecker requests = checkers.getRequestChecker();
     private final TimestampChecker timestamps = new TimestampChecker();
     private final SessionChecker session = checkers.createSessionChecker(TRADER);
-    private final MassCancelAgeChecker ages = new MassCancelAgeChecker(new ClockOffsets(scheduler, List::of));
     private long lastIndex;
 
     @Test
@@ -143,61 +140,6 @@ class CheckersTest {
 
         commitEvent(1, createFill(5));
         assertViolation("not in lots", () -> checker.checkEvents(logs));
-    }
-
-    @Test
-    void massCancelThatDatesFromBeforeItWasSentIsCaught() {
-        ages.recordSend(new RequestKey(DEALER, 2), scheduler.getWallNanos());
-
-        assertViolation("before it was sent", () -> ages.checkCommit(VIEW, commitEvent(0, createMassCancel(3))));
-    }
-
-    @Test
-    void ageOfAMassCancelWithoutARecordedSendIsCaught() {
-        ages.recordDeferral(VIEW, new RequestKey(DEALER, 2));
-
-        assertViolation("no client has sent it", () -> ages.checkCommit(VIEW, commitEvent(0, createMassCancel(1))));
-    }
-
-    @Test
-    void earlyCopyThatHasLostItsAgeIsCaught() {
-        ages.recordSend(new RequestKey(DEALER, 2), scheduler.getWallNanos() - TimeUnit.MILLISECONDS.toNanos(100));
-        ages.checkCommit(VIEW, commitEvent(0, createMassCancel(100)));
-        ages.recordRequestEnd();
-        ages.checkCommit(new TimestampChecker.ViewKey(1, 0, 0), commitEvent(1, createMassCancel(99)));
-        ages.checkCopySources();
-
-        ages.checkCommit(new TimestampChecker.ViewKey(2, 0, 0), commitEvent(2, createMassCancel(90)));
-        assertViolation("does not date from", ages::checkCopySources);
-    }
-
-    /** The fill fails before the checker reads an engine. */
-    @Test
-    void earlierCopyOfAMassCancelResumesNoPostingOfAnotherIdSequence() {
-        long postingId = 1L << 48;
-        WithdrawalChecker withdrawals = checkers.getWithdrawalChecker();
-        Event posted = new Event()
-                .reset(EventType.POSTED)
-                .set(EventField.ACCOUNT_ID, DEALER)
-                .set(EventField.REQUEST_ID, postingId);
-        withdrawals.checkCommit(VIEW, commitEvent(0, posted), null, 0);
-        withdrawals.recordApplication(
-                VIEW, 0, commitEvent(0, createMassCancel(0)).event());
-        Event earlierCopy = createMassCancel(0);
-        long earlierNanos = scheduler.getWallNanos() - TimeUnit.SECONDS.toNanos(5);
-        earlierCopy.setTime(earlierNanos, earlierNanos);
-        withdrawals.recordApplication(VIEW, 0, earlierCopy);
-
-        CommittedEvent fill = commitEvent(0, createFill(1).set(EventField.POSTING_REQUEST_ID, postingId));
-        assertViolation("which covers", () -> withdrawals.checkCommit(VIEW, fill, null, 0));
-    }
-
-    private static Event createMassCancel(long ageMillis) {
-        return new Event()
-                .reset(EventType.MASS_CANCELLED)
-                .set(EventField.ACCOUNT_ID, DEALER)
-                .set(EventField.REQUEST_ID, 2)
-                .set(EventField.AGE_MILLIS, ageMillis);
     }
 
     private void postThirtyPerSite() {

@@ -1,0 +1,269 @@
+package dev.mulberry.simulator.check;
+
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.ledger.Withdrawals;
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.simulator.check.TimestampChecker.ViewKey;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The reference model of mass cancels: which of them must, and which may, end each posting and order. It knows the true order of all
+ * sends and applications, and reads no clock. A close that cancels postings and a disable are mass cancels with a negative id.
+ */
+final class MassCancelModel {
+    private static final int SLOT_COUNT = 8;
+    private static final long NO_SENDER = 0;
+
+    record Scope(int shard, int accountId, int instrumentId) {}
+
+    /** {@code sessionId} is unique within an account. */
+    record Send(long sessionId, long sequence) {}
+
+    /** The first event of a posting or order, with the last index of each log that its site had applied. */
+    record Start(CommittedEvent committed, ViewKey view, long sequence, long[] lastIndexes) {
+        boolean isPosting() {
+            return committed.event().getType() == EventType.POSTED;
+        }
+
+        @Override
+        public String toString() {
+            return committed.toString();
+        }
+    }
+
+    /** One mass cancel in one shard. */
+    static final class MassCancel {
+        final Scope scope;
+        final long id;
+        final List<CommittedEvent> copies = new ArrayList<>();
+
+        /** The sequence at which each site first applied a copy, or accepted one from a client. */
+        final Map<ViewKey, Long> arrivalSequences = new HashMap<>();
+
+        /** The copies whose slot was taken by a later mass cancel at some site. */
+        private final List<CommittedEvent> overflowedCopies = new ArrayList<>();
+
+        private final Send send;
+        private boolean mayBeEvicted;
+
+        private MassCancel(Scope scope, long id, Send send) {
+            this.scope = scope;
+            this.id = id;
+            this.send = send;
+        }
+
+        private boolean precedesStart(Start start) {
+            return arrivalSequences.getOrDefault(start.view(), Long.MAX_VALUE) < start.sequence();
+        }
+
+        private boolean isOnlyFromSender(long senderId) {
+            return senderId != NO_SENDER && copies.stream().allMatch(copy -> getSenderId(copy) == senderId);
+        }
+
+        @Override
+        public String toString() {
+            return "mass cancel " + id + " of " + scope;
+        }
+    }
+
+    private record Slot(MassCancel massCancel, CommittedEvent copy, long senderId) {}
+
+    private record Application(MassCancel massCancel, long senderId, long sequence) {}
+
+    /** One shard at one site. */
+    private static final class View {
+        final long[] lastIndexes = new long[NodeId.MAX_SITE_COUNT];
+        final Map<Scope, List<Slot>> slotsByScope = new HashMap<>();
+        final Map<Scope, List<Application>> applicationsByScope = new HashMap<>();
+        final SequencedSet<MassCancel> retainedMassCancels = new LinkedHashSet<>();
+        boolean hasEvictedIds;
+    }
+
+    private final Map<Scope, Map<Long, MassCancel>> massCancelsByScope = new HashMap<>();
+    private final Map<ViewKey, View> views = new HashMap<>();
+    private final Map<RequestKey, Send> sends = new HashMap<>();
+    private final Map<RequestKey, Start> starts = new HashMap<>();
+    private final int retainedIdCount;
+    private long sequence;
+
+    /** @param retainedIdCount the number of mass cancel ids that a shard must remember */
+    MassCancelModel(int retainedIdCount) {
+        this.retainedIdCount = retainedIdCount;
+    }
+
+    void recordSend(RequestKey request, long sessionId) {
+        sends.putIfAbsent(request, new Send(sessionId, ++sequence));
+    }
+
+    /** A shard that has evicted ids may accept and ignore a repeat. */
+    void recordAcceptance(ViewKey viewKey, Scope scope, long id) {
+        if (!getView(viewKey).hasEvictedIds) {
+            getMassCancel(scope, id).arrivalSequences.putIfAbsent(viewKey, ++sequence);
+        }
+    }
+
+    /** Sees each event of any origin at every replica that applies it. */
+    void recordApplication(ViewKey viewKey, CommittedEvent committed) {
+        View view = getView(viewKey);
+        int origin = committed.id().origin();
+        if (committed.getIndex() <= view.lastIndexes[origin]) {
+            return;
+        }
+        view.lastIndexes[origin] = committed.getIndex();
+        Event event = committed.event();
+        if (RequestChecker.isStart(event) && origin == viewKey.site()) {
+            // A replacement imports the events of its own site, which already have a start.
+            starts.merge(
+                    new RequestKey(event.getAccountId(), event.getRequestId()),
+                    new Start(committed, viewKey, ++sequence, view.lastIndexes.clone()),
+                    (first, second) -> first.committed().equals(committed) ? first : second);
+        } else if (event.getType() == EventType.MASS_CANCEL_APPLIED || event.getType() == EventType.MASS_CANCELLED) {
+            Scope scope = new Scope(viewKey.shard(), event.getAccountId(), event.getInstrumentId());
+            applyCopy(viewKey, getMassCancel(scope, event.getRequestId()), committed);
+        }
+    }
+
+    Optional<Start> findStart(RequestKey request) {
+        return Optional.ofNullable(starts.get(request));
+    }
+
+    /** Returns the mass cancels whose scope has the request of {@code start}. A close ends orders in another way. */
+    Stream<MassCancel> findMassCancels(Start start) {
+        Event event = start.committed().event();
+        int shard = start.view().shard();
+        return Stream.of(
+                        new Scope(shard, event.getAccountId(), event.getInstrumentId()),
+                        new Scope(shard, event.getAccountId(), Protocol.ALL_INSTRUMENTS),
+                        new Scope(shard, Withdrawals.ALL_ACCOUNTS, Protocol.ALL_INSTRUMENTS))
+                .filter(scope -> start.isPosting() || scope.accountId() != Withdrawals.ALL_ACCOUNTS)
+                .flatMap(scope -> massCancelsByScope.getOrDefault(scope, Map.of()).values().stream());
+    }
+
+    /**
+     * Returns whether the site of {@code start} had received neither {@code massCancel} nor a later one of its session. Rules version 5
+     * dates a mass cancel by clocks, so one with such a copy is held only to what started before it was sent.
+     */
+    boolean mustEnd(MassCancel massCancel, Start start) {
+        boolean hasDatedCopy =
+                massCancel.copies.stream().anyMatch(copy -> copy.event().getType() == EventType.MASS_CANCELLED);
+        if (massCancel.precedesStart(start) || (hasDatedCopy && start.sequence() > massCancel.send.sequence())) {
+            return false;
+        }
+        return massCancel.id < 0
+                || massCancelsByScope.getOrDefault(massCancel.scope, Map.of()).values().stream()
+                        .noneMatch(later -> later.precedesStart(start) && isSentBefore(massCancel.send, later.send));
+    }
+
+    /** Returns whether the site of {@code start} had applied no copy of {@code massCancel}, and nothing that supersedes all copies. */
+    boolean mayEnd(MassCancel massCancel, Start start) {
+        return mayEndBeyondLimits(massCancel, start)
+                || getView(start.view()).applicationsByScope.getOrDefault(massCancel.scope, List.of()).stream()
+                        .filter(application -> application.sequence() < start.sequence())
+                        .noneMatch(application ->
+                                application.massCancel().equals(massCancel) || supersedes(application, massCancel));
+    }
+
+    /** Returns whether a site may have forgotten {@code massCancel}, or which sites have it. */
+    boolean mayEndBeyondLimits(MassCancel massCancel, Start start) {
+        return massCancel.mayBeEvicted
+                || massCancel.overflowedCopies.stream()
+                        .anyMatch(copy ->
+                                copy.getIndex() > start.lastIndexes()[copy.id().origin()]);
+    }
+
+    /** Returns whether one session sent {@code request} and then the higher {@code massCancelId}, which therefore names it. */
+    boolean precedesInSession(RequestKey request, long massCancelId) {
+        Send first = sends.get(request);
+        Send second = sends.get(new RequestKey(request.accountId(), massCancelId));
+        return request.requestId() < massCancelId && first != null && second != null && isSentBefore(first, second);
+    }
+
+    private boolean supersedes(Application application, MassCancel massCancel) {
+        return application.massCancel().id > massCancel.id
+                && massCancel.isOnlyFromSender(application.senderId())
+                && massCancelsByScope.getOrDefault(massCancel.scope, Map.of()).values().stream()
+                        .filter(later -> later.id > massCancel.id && !later.overflowedCopies.isEmpty())
+                        .flatMap(later -> later.copies.stream())
+                        .noneMatch(copy -> getSenderId(copy) == application.senderId());
+    }
+
+    private void applyCopy(ViewKey viewKey, MassCancel massCancel, CommittedEvent copy) {
+        View view = getView(viewKey);
+        if (!massCancel.copies.contains(copy)) {
+            massCancel.copies.add(copy);
+        }
+        massCancel.arrivalSequences.putIfAbsent(viewKey, ++sequence);
+        view.applicationsByScope
+                .computeIfAbsent(massCancel.scope, _ -> new ArrayList<>())
+                .add(new Application(massCancel, getSenderId(copy), sequence));
+        boolean isNewId = view.retainedMassCancels.add(massCancel);
+        if (view.retainedMassCancels.size() > retainedIdCount) {
+            view.retainedMassCancels.removeFirst().mayBeEvicted = true;
+            view.hasEvictedIds = true;
+        }
+        updateSlots(
+                view.slotsByScope.computeIfAbsent(massCancel.scope, _ -> new ArrayList<>()),
+                new Slot(massCancel, copy, getSenderId(copy)),
+                isNewId);
+    }
+
+    /** The slots serve only to tell when a scope is beyond its limit of senders. */
+    private static void updateSlots(List<Slot> slots, Slot arrival, boolean isNewId) {
+        long id = arrival.massCancel().id;
+        Predicate<Slot> hasSameSender = slot -> slot.senderId() != NO_SENDER && slot.senderId() == arrival.senderId();
+        boolean isKnown = !isNewId
+                || slots.stream()
+                        .anyMatch(slot ->
+                                slot.massCancel().id == id || (hasSameSender.test(slot) && slot.massCancel().id > id));
+        slots.removeIf(hasSameSender.and(slot -> slot.massCancel().id < id));
+        slots.replaceAll(slot -> slot.massCancel().id == id && slot.senderId() == NO_SENDER
+                ? new Slot(slot.massCancel(), slot.copy(), arrival.senderId())
+                : slot);
+        if (!isKnown) {
+            slots.add(arrival);
+        }
+        if (slots.size() > SLOT_COUNT) {
+            Slot oldest = slots.removeFirst();
+            oldest.massCancel().overflowedCopies.add(oldest.copy());
+        }
+    }
+
+    /** A mass cancel that no client has sent counts as sent at its first event, by a session of its own. */
+    private MassCancel getMassCancel(Scope scope, long id) {
+        return massCancelsByScope
+                .computeIfAbsent(scope, _ -> new LinkedHashMap<>())
+                .computeIfAbsent(
+                        id,
+                        _ -> new MassCancel(
+                                scope,
+                                id,
+                                sends.getOrDefault(
+                                        new RequestKey(scope.accountId(), id), new Send(-(++sequence), sequence))));
+    }
+
+    private static boolean isSentBefore(Send first, Send second) {
+        return first.sessionId() == second.sessionId() && first.sequence() < second.sequence();
+    }
+
+    private static long getSenderId(CommittedEvent copy) {
+        return copy.event().getType() == EventType.MASS_CANCEL_APPLIED
+                ? copy.event().get(EventField.SENDER_ID)
+                : NO_SENDER;
+    }
+
+    private View getView(ViewKey viewKey) {
+        return views.computeIfAbsent(viewKey, _ -> new View());
+    }
+}
