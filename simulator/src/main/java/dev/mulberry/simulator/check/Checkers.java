@@ -7,8 +7,6 @@ import dev.mulberry.client.model.Request;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventCodec;
-import dev.mulberry.engine.event.EventField;
-import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.MessageHeaders;
@@ -215,9 +213,6 @@ public final class Checkers {
             timestampChecker.checkCommit(getViewKey(), committed, scheduler.getWallNanos());
             requestChecker.checkCommit(committed);
             operatorCommands.recordCommit(getViewKey(), shard);
-            operatorCommands.hasSeenIds |= committed.event().getType() == EventType.VENUE_CLOSED
-                    ? committed.event().get(EventField.EPOCH) < 0
-                    : committed.event().getRequestId() < 0;
             massCancelModel.recordApplication(getViewKey(), committed);
             massCancelChecker.checkCommit(getViewKey(), committed);
             operatorChangeChecker.checkCommit(getViewKey(), committed, shard, scheduler.getWallNanos());

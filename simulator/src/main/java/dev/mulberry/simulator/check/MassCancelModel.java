@@ -3,18 +3,19 @@ package dev.mulberry.simulator.check;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
-import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.simulator.check.TimestampChecker.ViewKey;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -26,6 +27,7 @@ final class MassCancelModel {
     private static final int SLOT_COUNT = 8;
     private static final long NO_SENDER = 0;
 
+    /** The {@code accountId} of a close is {@link Event#NO_ID}. */
     record Scope(int shard, int accountId, int instrumentId) {}
 
     /** {@code sessionId} is unique within an account. */
@@ -88,6 +90,7 @@ final class MassCancelModel {
         final Map<Scope, List<Slot>> slotsByScope = new HashMap<>();
         final Map<Scope, List<Application>> applicationsByScope = new HashMap<>();
         final SequencedSet<MassCancel> retainedMassCancels = new LinkedHashSet<>();
+        final Set<MassCancel> operatorChanges = new HashSet<>();
         boolean hasEvictedIds;
     }
 
@@ -146,8 +149,8 @@ final class MassCancelModel {
         return Stream.of(
                         new Scope(shard, event.getAccountId(), event.getInstrumentId()),
                         new Scope(shard, event.getAccountId(), Protocol.ALL_INSTRUMENTS),
-                        new Scope(shard, Withdrawals.ALL_ACCOUNTS, Protocol.ALL_INSTRUMENTS))
-                .filter(scope -> start.isPosting() || scope.accountId() != Withdrawals.ALL_ACCOUNTS)
+                        new Scope(shard, Event.NO_ID, Protocol.ALL_INSTRUMENTS))
+                .filter(scope -> start.isPosting() || scope.accountId() != Event.NO_ID)
                 .flatMap(scope -> massCancelsByScope.getOrDefault(scope, Map.of()).values().stream());
     }
 
@@ -208,7 +211,8 @@ final class MassCancelModel {
         view.applicationsByScope
                 .computeIfAbsent(massCancel.scope, _ -> new ArrayList<>())
                 .add(new Application(massCancel, getSenderId(copy), sequence));
-        boolean isNewId = view.retainedMassCancels.add(massCancel);
+        // The id of a close or disable is never evicted.
+        boolean isNewId = (massCancel.id < 0 ? view.operatorChanges : view.retainedMassCancels).add(massCancel);
         if (view.retainedMassCancels.size() > retainedIdCount) {
             view.retainedMassCancels.removeFirst().mayBeEvicted = true;
             view.hasEvictedIds = true;

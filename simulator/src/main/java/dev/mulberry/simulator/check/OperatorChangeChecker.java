@@ -174,8 +174,7 @@ final class OperatorChangeChecker {
 
     /** Rules version 5 numbers and dates its changes, and promises only to end what was accepted before the command. */
     private boolean mustEnd(OperatorCommand command, Start start) {
-        boolean hasId =
-                command.hasId && start.rulesVersion() >= OperatorCommand.ID_RULES_VERSION && commands.hasSeenIds;
+        boolean hasId = command.hasId && start.rulesVersion() >= OperatorCommand.ID_RULES_VERSION;
         return start.isInScope(command)
                 && commands.findSameChange(command)
                         .allMatch(same -> start.trueWallNanos() < same.sendNanos

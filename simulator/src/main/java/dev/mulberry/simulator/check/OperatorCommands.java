@@ -29,7 +29,6 @@ public final class OperatorCommands {
 
     private final List<OperatorCommand> changes = new ArrayList<>();
     private final Map<ViewKey, Integer> rulesVersions = new HashMap<>();
-    boolean hasSeenIds;
     private final Map<Integer, ReferenceData> dataBySite = new HashMap<>();
     private final Map<ViewKey, RestrictionVersion> appliedVersions = new HashMap<>();
     private final Scheduler scheduler;

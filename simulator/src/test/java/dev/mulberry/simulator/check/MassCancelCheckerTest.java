@@ -10,7 +10,6 @@ import dev.mulberry.client.model.Post;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
-import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.simulator.check.TimestampChecker.ViewKey;
@@ -59,7 +58,7 @@ class MassCancelCheckerTest {
     void fillAfterACloseThatCancelsPostingsIsCaught() {
         commitEvent(
                 SITE_A,
-                createEvent(EventType.MASS_CANCEL_APPLIED, Withdrawals.ALL_ACCOUNTS, -5)
+                createEvent(EventType.MASS_CANCEL_APPLIED, Event.NO_ID, -5)
                         .set(EventField.INSTRUMENT_ID, Protocol.ALL_INSTRUMENTS));
         logPosting(SITE_B);
 
