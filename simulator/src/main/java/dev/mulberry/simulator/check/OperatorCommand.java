@@ -26,7 +26,7 @@ final class OperatorCommand {
     /** The operator's {@code --id}, or empty if the site draws one. */
     final String id;
 
-    /** Whether every shard had the rules that honour {@link #id}. */
+    /** Whether {@link #site} had the rules that honour {@link #id}. */
     final boolean hasId;
 
     /** The version of {@link #site} at the success of this attempt or, if it failed, of a later one. */

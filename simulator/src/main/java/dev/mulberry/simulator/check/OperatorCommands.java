@@ -3,6 +3,7 @@ package dev.mulberry.simulator.check;
 import dev.mulberry.node.reference.Account;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.reference.RestrictionVersion;
+import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.simulator.check.OperatorCommand.Scope;
 import dev.mulberry.simulator.check.TimestampChecker.ViewKey;
@@ -28,7 +29,6 @@ public final class OperatorCommands {
             .thenComparingLong(ReferenceData::getVersion);
 
     private final List<OperatorCommand> changes = new ArrayList<>();
-    private final Map<ViewKey, Integer> rulesVersions = new HashMap<>();
     private final Map<Integer, ReferenceData> dataBySite = new HashMap<>();
     private final Map<ViewKey, RestrictionVersion> appliedVersions = new HashMap<>();
     private final Scheduler scheduler;
@@ -44,8 +44,8 @@ public final class OperatorCommands {
         List<String> arguments = rows.stream().flatMap(List::stream).toList();
         String argument = arguments.isEmpty() ? "" : arguments.getFirst();
         String id = arguments.size() > 1 ? arguments.get(1) : "";
-        boolean hasId =
-                rulesVersions.values().stream().allMatch(version -> version >= OperatorCommand.ID_RULES_VERSION);
+        boolean hasId = streamRunningNodes(site)
+                .allMatch(node -> node.getSiteRulesVersion() >= OperatorCommand.ID_RULES_VERSION);
         Optional<OperatorCommand> attempt = readData(site)
                 .flatMap(data -> parseScope(name, argument, data)
                         .map(scope -> new OperatorCommand(
@@ -58,7 +58,6 @@ public final class OperatorCommands {
     void recordCommit(ViewKey view, Shard shard) {
         ReferenceData data = shard.getNodeContext().getReferenceData();
         recordData(view.site(), data);
-        rulesVersions.put(view, shard.getEngine().getRulesVersion());
         if (shard.getEngine().getControlVersion() >= data.getVersion()) {
             appliedVersions.merge(view, data.getRestrictionVersion(), OperatorCommand::mergeVersions);
         }
@@ -103,10 +102,14 @@ public final class OperatorCommands {
 
     /** Returns the newest data that a node of {@code site} has or had. */
     private Optional<ReferenceData> readData(int site) {
-        nodes.get().stream()
-                .filter(node -> node.getSite() == site && node.isRunning())
-                .forEach(node -> recordData(site, node.getNode().getContext().getReferenceData()));
+        streamRunningNodes(site).forEach(node -> recordData(site, node.getReferenceData()));
         return Optional.ofNullable(dataBySite.get(site));
+    }
+
+    private Stream<NodeContext> streamRunningNodes(int site) {
+        return nodes.get().stream()
+                .filter(node -> node.getSite() == site && node.isRunning())
+                .map(node -> node.getNode().getContext());
     }
 
     private void recordData(int site, ReferenceData data) {
