@@ -4,13 +4,17 @@ import dev.mulberry.client.RequestHandle;
 import dev.mulberry.client.Session;
 import dev.mulberry.client.model.Amend;
 import dev.mulberry.client.model.Cancel;
+import dev.mulberry.client.model.InstrumentDetails;
 import dev.mulberry.client.model.MulberryException;
+import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Outcome;
+import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.client.model.Resolution;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.InstrumentRules;
 import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
@@ -59,7 +63,7 @@ abstract class RequestCommand extends SessionCommand {
         }
         Instrument instrument = session.findInstrument(symbol).join();
         Request request = createRequest(requestId != null ? requestId : session.nextRequestId(), instrument);
-        RequestHandle handle = session.submit(request);
+        RequestHandle handle = requestId != null ? session.resend(request) : session.submit(request);
         addTimeout(handle.getFirstAnswer())
                 .exceptionally(failure -> {
                     throw new IllegalStateException(
@@ -77,7 +81,8 @@ abstract class RequestCommand extends SessionCommand {
         boolean isFinal =
                 session.getLogon().siteCount() == 1 || handle.getOutcome().isDone();
         if (isFinal) {
-            requireNotRejected(addTimeout(handle.getOutcome()).join());
+            requireNotRejected(
+                    session, instrument, addTimeout(handle.getOutcome()).join());
         }
         List<Report> reports = handle.getReports();
         Optional<Resolution> resolution = resolveTarget(session, instrument, reports);
@@ -163,21 +168,34 @@ abstract class RequestCommand extends SessionCommand {
         }
     }
 
-    /** A rejection without a report concerns only this copy of the request. An earlier command may have run the same id. */
-    private void requireNotRejected(Outcome outcome) {
+    private static void requireNotRejected(Session session, Instrument instrument, Outcome outcome) {
         if (!outcome.isRejected()) {
             return;
         }
-        String name = "request " + outcome.request().requestId();
-        MulberryException rejection = new MulberryException(
-                outcome.reason(), outcome.detail().isEmpty() ? name + " changed nothing" : outcome.detail());
-        if (requestId != null && outcome.reports().isEmpty() && outcome.reason() != Reason.REQUEST_ID_REUSED) {
-            throw new MulberryException(
-                    Reason.OUTCOME_UNKNOWN,
-                    "if " + name + " was sent before, it may have run; this attempt was refused with "
-                            + rejection.getMessage());
+        String detail = outcome.detail();
+        if (detail.isEmpty()) {
+            // A logged rejection has no detail, and the command has failed even if this query does.
+            String cause = session.getInstrumentDetails(instrument)
+                    .thenApply(details -> describeBrokenRule(outcome, details))
+                    .exceptionally(_ -> "")
+                    .join();
+            detail = cause + "request " + outcome.request().requestId() + " changed nothing, and its id is used";
         }
-        throw rejection;
+        throw new MulberryException(outcome.reason(), detail);
+    }
+
+    /** Returns the instrument's rule that explains the rejection, followed by a separator, or an empty text. */
+    private static String describeBrokenRule(Outcome rejection, InstrumentDetails details) {
+        if (details.delisted() && rejection.reason() == Reason.HALTED) {
+            return "the instrument is delisted; ";
+        }
+        InstrumentRules.Violation violation = switch (rejection.request()) {
+            case Order order -> details.rules().findViolation(order.price(), order.quantity());
+            case Post post -> details.rules().findViolation(post.price(), post.quantity());
+            case Amend amend -> details.rules().findViolation(amend.price(), amend.quantity());
+            default -> null;
+        };
+        return violation != null && violation.reason() == rejection.reason() ? violation.detail() + "; " : "";
     }
 
     /** Reads from history what the target did, if {@code reports} end with a final cancel that does not say. */

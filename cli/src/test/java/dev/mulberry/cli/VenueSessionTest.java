@@ -116,7 +116,7 @@ class VenueSessionTest {
     }
 
     @Test
-    void aRefusedRepeatDoesNotClaimThatTheRequestChangedNothing() throws IOException {
+    void aRepeatKeepsItsAnswerWhenALimitChanges() throws IOException {
         runSuccessfully("accounts load " + writeFile("pension.csv", "account,role,secret\npension,trader," + SECRET));
         String order =
                 "order LIMITED --side buy --price 1 --quantity 10 --request-id 7" + asTrader.replace("fund", "pension");
@@ -124,7 +124,10 @@ class VenueSessionTest {
         runSuccessfully("accounts limit pension --max-quantity 9");
 
         assertThat(runSuccessfully(order)).isEqualTo(firstAnswer);
-        assertFails(order.replace("--request-id 7", "--request-id 8"), "OUTCOME_UNKNOWN");
+        String newOrder = order.replace("--request-id 7", "--request-id 8");
+        assertFails(newOrder, "QUANTITY_LIMIT: request 8 changed nothing");
+        runSuccessfully("accounts limit pension --max-quantity 10");
+        assertFails(newOrder, "QUANTITY_LIMIT: request 8 changed nothing");
     }
 
     @Test
@@ -393,6 +396,12 @@ class VenueSessionTest {
         assertFails("amend RULED 5 --quantity 950" + asDealer, "lot size 100");
         runSuccessfully("amend RULED 5 --price 99.25" + asDealer);
         assertFails(order + " --quantity 200", "minimum quantity 300");
+        assertFails(order + " --quantity 200 --request-id 9001", "INVALID_QUANTITY: quantity 200 is below");
+        assertFails(
+                post.replace("id 5", "id 9001") + " --price 99.1 --quantity 900", "INVALID_PRICE: price 99.1 is not");
+        assertFails(
+                post.replace("id 5", "id 9002").replace(asDealer, asTrader) + " --price 99 --quantity 900",
+                "NOT_PERMITTED: only a dealer");
         assertThat(runSuccessfully(order + " --quantity 300")).contains("FILL");
 
         runSuccessfully("instruments delist RULED");

@@ -13,9 +13,9 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An evicted id never runs again, and bars no other sequence of ids. */
 class EvictedIdsTest {
@@ -94,26 +94,21 @@ class EvictedIdsTest {
         assertThat(site.refusals).isEmpty();
     }
 
-    @ExpectedToFail("the ranges of evicted ids cover ids that were never used")
-    @Test
-    void newIdsOfSeventeenSequencesRun() {
-        assertSequencesRun(17, 100_000_000_000_000L);
-    }
-
-    @ExpectedToFail("the range of evicted clock ids covers ids that were never used")
-    @Test
-    void newIdsOfAClockThatIsThirtySecondsSlowerRun() {
-        assertSequencesRun(2, 30_000_000);
-    }
-
-    private void assertSequencesRun(int sequenceCount, long distance) {
+    /** Bounded ranges cannot hold 17 sequences, or two clocks that are 30 s apart, without covering unused ids. */
+    @ParameterizedTest
+    @CsvSource({"17,100000000000000", "2,30000000"})
+    void aNewIdAmongEvictedOnesIsUnknownAndNoIdRunsTwice(int sequenceCount, long distance) {
         for (long step = 0; step < 100; step++) {
             for (long index = 1; index <= sequenceCount; index++) {
                 sendOrder(NOW_MICROS - index * distance + step);
             }
         }
+        assertThat(site.refusals).containsOnly(Reason.OUTCOME_UNKNOWN);
 
-        assertThat(site.refusals).isEmpty();
+        List.copyOf(sentIds).forEach(this::sendOrder);
+
+        assertThat(sentIds).allMatch(requestId -> site.findAnswers(requestId).size() <= 1);
+        assertThat(site.refusals).containsOnly(Reason.OUTCOME_UNKNOWN);
     }
 
     @ParameterizedTest

@@ -82,6 +82,10 @@ final class PendingRequests {
         return sender;
     }
 
+    int getSenderTag() {
+        return tags.getSenderTag();
+    }
+
     boolean isEmpty() {
         return table.isEmpty();
     }

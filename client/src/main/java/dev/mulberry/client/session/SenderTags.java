@@ -34,6 +34,10 @@ final class SenderTags {
         senderTag = (int) senderId == Protocol.NO_SENDER_TAG ? 1 : (int) senderId;
     }
 
+    int getSenderTag() {
+        return senderTag;
+    }
+
     /** A cancel gets no tag, because an equal cancel of another process has the same effect. */
     void assignTag(PendingRequest pending) {
         if (!pending.request.isCancel()

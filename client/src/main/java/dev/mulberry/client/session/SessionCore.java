@@ -152,6 +152,11 @@ public final class SessionCore {
         return requests.isAwaitingFirstReport(requestId);
     }
 
+    /** Returns the {@code senderTag} of the requests whose ids this session is the first to send. */
+    public int getSenderTag() {
+        return requests.getSenderTag();
+    }
+
     /** Sends {@code request} now or after the next logon. Its answer goes to the listener. */
     public void sendRequest(Request request) {
         sendRequest(request, /* ageNanos= */ 0);

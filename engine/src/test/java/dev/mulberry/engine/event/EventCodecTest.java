@@ -58,6 +58,23 @@ class EventCodecTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 128, 1 << 21, -1})
+    void aTagSurvivesAndHidesNoRemainderOfAFill(int senderTag) {
+        for (long remainingQuantity : new long[] {0, 1, 128, Long.MAX_VALUE}) {
+            Event fill = createRandomEvent(EventType.FILL)
+                    .set(EventField.REMAINING_QUANTITY, remainingQuantity)
+                    .set(EventField.FLAGS, remainingQuantity % 2 * Event.FLAG_FIRST)
+                    .setSenderTag(senderTag);
+            int length = EventCodec.encode(fill, buffer, 0);
+
+            assertThat(EventCodec.decode(buffer, 0, length, decoded)).isTrue();
+            assertThat(decoded.getType()).isEqualTo(EventType.FILL);
+            assertThat(decoded.values).isEqualTo(fill.values);
+            assertThat(EventCodec.isPartialFill(buffer, 0)).isEqualTo(remainingQuantity > 0);
+        }
+    }
+
     @Test
     void keepsTheEncodingOfFormatVersion1() {
         Event event = new Event()

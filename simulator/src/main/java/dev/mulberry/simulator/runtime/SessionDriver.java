@@ -1,5 +1,6 @@
 package dev.mulberry.simulator.runtime;
 
+import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.client.session.Connector;
@@ -62,6 +63,33 @@ public final class SessionDriver {
     public void sendRequest(Request request) {
         session.sendRequest(request);
         requestPoll();
+    }
+
+    /** Sends {@code request} as {@code Session.resend} does. */
+    public void resendRequest(Request request) {
+        session.resendRequest(request);
+        requestPoll();
+    }
+
+    /** Sends {@code request} as {@code Session.sendWithAge} does. {@code age} must be positive. */
+    public void sendWithAge(Request request, Duration age) {
+        session.sendRequest(request, age.toNanos());
+        requestPoll();
+    }
+
+    public void repeatMassCancel(MassCancel massCancel) {
+        session.repeatMassCancel(massCancel, /* ageNanos= */ 0);
+        requestPoll();
+    }
+
+    /** Returns the tag of the requests of {@link #sendNewRequest}. */
+    public int getSenderTag() {
+        return session.getSenderTag();
+    }
+
+    /** Returns whether the session takes the current report with {@code requestId} for another process's. */
+    public boolean isAwaitingStart(long requestId) {
+        return session.isAwaitingStart(requestId);
     }
 
     public <T> CompletableFuture<T> sendQuery(Query<T> query) {
