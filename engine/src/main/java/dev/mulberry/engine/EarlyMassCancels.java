@@ -51,6 +51,16 @@ final class EarlyMassCancels {
         return lastRow == scopes.getLastRow() ? 0 : lastRow;
     }
 
+    /** See {@link ShardEngine#scanDeferredMassCancels}. */
+    int scanDeferredCopies(int cursor, int maxRowCount, List<PendingMassCancel> copies) {
+        return lifecycle.getMassCancels().scanDeferredCopies(cursor, maxRowCount, copy -> {
+            if (PendingMassCancel.maySendAhead(copy.requestId)) {
+                copies.add(PendingMassCancel.createApplied(
+                        copy.accountId, copy.requestId, copy.instrumentId, copy.senderId));
+            }
+        });
+    }
+
     private void scanScope(int scope, int site, List<PendingMassCancel> copies) {
         int accountId = scopes.getAccountId(scope);
         int instrumentId = scopes.getInstrumentId(scope);

@@ -5,7 +5,7 @@ import dev.mulberry.engine.cancel.MassCancels;
 import dev.mulberry.protocol.Protocol;
 
 /**
- * A logged mass cancel or account withdrawal that another site lacks.
+ * A committed mass cancel or account withdrawal that another site lacks.
  *
  * @param acceptanceTimestamp {@link #NO_TIMESTAMP} for a MASS_CANCEL_APPLIED event. For an account withdrawal, the last
  *     timestamp that it covers in the log of that site. For a mass cancel of rules version 5, when it was accepted

@@ -241,6 +241,11 @@ public final class ShardEngine {
         return earlyMassCancels.scanScopes(site, cursor, maxRowCount, massCancels);
     }
 
+    /** Likewise for the mass cancels that this shard has committed, and has been able neither to log nor to import. */
+    public int scanDeferredMassCancels(int cursor, int maxRowCount, List<PendingMassCancel> massCancels) {
+        return earlyMassCancels.scanDeferredCopies(cursor, maxRowCount, massCancels);
+    }
+
     /** Returns whether this site knows the request as a posting that has not closed. */
     public boolean hasPosting(int accountId, long requestId, int instrumentId) {
         return state.postings().findFirst(accountId, requestId, instrumentId) != Table.NO_ROW;

@@ -12,6 +12,8 @@ import dev.mulberry.protocol.PostingState;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,6 +103,27 @@ class MassCancelArrivalTest extends ThreeSiteFixture {
         assertThat(a.findEvents(EventType.MASS_CANCEL_APPLIED))
                 .map(event -> event.get(EventField.SENDER_ID))
                 .containsExactly(SENDER_ID);
+    }
+
+    @Test
+    void deferredMassCancelIsSentAheadUntilACopyIsImported() {
+        offerEverywhere(a, 90);
+        c.stamping = false;
+        c.cancel(DEALER, 2, 100);
+        cancelAll(c, CANCEL_ID, SENDER_ID);
+        List<PendingMassCancel> copies = new ArrayList<>();
+        c.engine.scanDeferredMassCancels(0, Integer.MAX_VALUE, copies);
+        assertThat(copies)
+                .containsExactly(PendingMassCancel.createApplied(DEALER, CANCEL_ID, ALL_INSTRUMENTS, SENDER_ID));
+
+        a.commit(a.commands.writeEarlyMassCancel(copies.removeFirst()));
+        a.offer(3, 90);
+        venue.advancePastTimeouts();
+        c.engine.scanDeferredMassCancels(0, Integer.MAX_VALUE, copies);
+        c.stamping = true;
+
+        assertThat(copies).isEmpty();
+        assertThat(convergeAndListPostingIds()).containsExactly(3L);
     }
 
     @Test

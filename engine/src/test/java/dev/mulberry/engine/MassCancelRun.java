@@ -182,6 +182,7 @@ final class MassCancelRun {
     private void sendAhead(TestSite source, TestSite receiver) {
         List<PendingMassCancel> copies = new ArrayList<>();
         source.engine.scanPendingMassCancels(receiver.site, 0, Integer.MAX_VALUE, copies);
+        source.engine.scanDeferredMassCancels(0, Integer.MAX_VALUE, copies);
         for (PendingMassCancel copy : copies) {
             if (source != receiver && random.nextBoolean()) {
                 receiver.commit(receiver.commands.writeEarlyMassCancel(

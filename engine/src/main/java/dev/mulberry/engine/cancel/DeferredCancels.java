@@ -11,6 +11,7 @@ import dev.mulberry.engine.state.RowMeter;
 import dev.mulberry.engine.state.RowPool;
 import dev.mulberry.engine.state.RowQueue;
 import dev.mulberry.engine.state.StateStore;
+import java.util.function.Consumer;
 
 /** The cancels that were committed while the shard could log no event. All of them run before it fills again. */
 public final class DeferredCancels {
@@ -25,6 +26,7 @@ public final class DeferredCancels {
     /** A copy of a mass cancel from any source. The other numbers below it are those of {@code Rules5MassCancels}. */
     public static final int KIND_MASS_CANCEL = 7;
 
+    private static final int KIND = 0;
     private static final int ACCOUNT_ID = 1;
     private static final int REQUEST_ID = 2;
     private static final int INSTRUMENT_ID = 3;
@@ -94,17 +96,29 @@ public final class DeferredCancels {
         return containsMassCancelId(copy.accountId, copy.requestId, copy.instrumentId);
     }
 
+    /**
+     * Passes to {@code consumer} the mass cancels among {@code maxRowCount} rows from {@code cursor}, which starts at 0.
+     *
+     * @return the next cursor, or 0 at the end
+     */
+    int scanMassCancels(int cursor, int maxRowCount, Consumer<Request> consumer) {
+        int lastRow = (int) Math.min(queue.getLastRow(), (long) cursor + maxRowCount);
+        Request copy = new Request();
+        for (int row = cursor + 1; row <= lastRow; row++) {
+            if (queue.isLive(row) && queue.getInt(row, KIND) == KIND_MASS_CANCEL) {
+                consumer.accept(loadRow(row, copy));
+            }
+        }
+        return lastRow == queue.getLastRow() ? 0 : lastRow;
+    }
+
     /** Moves the oldest cancel into {@code cancel} and returns its kind. */
     public int removeOldest(Request cancel) {
         int row = queue.getHead();
-        int kind = queue.getInt(row, 0);
-        cancel.reset(queue.getInt(row, ACCOUNT_ID), queue.get(row, REQUEST_ID), queue.getInt(row, INSTRUMENT_ID), 0);
+        int kind = queue.getInt(row, KIND);
+        loadRow(row, cancel);
         if (kind == KIND_MASS_CANCEL) {
-            cancel.senderId = queue.get(row, SENDER_ID);
             removeMassCancelId(cancel.accountId, cancel.requestId, cancel.instrumentId);
-        } else {
-            cancel.targetRequestId = queue.get(row, TARGET_REQUEST_ID);
-            cancel.ageMillis = ages.computeAgeMillis(row);
         }
         meter.addRows(cancel.accountId, -1);
         queue.removeHead();
@@ -124,5 +138,16 @@ public final class DeferredCancels {
         if (row != NO_ROW) {
             massCancelIds.deleteRow(row);
         }
+    }
+
+    private Request loadRow(int row, Request cancel) {
+        cancel.reset(queue.getInt(row, ACCOUNT_ID), queue.get(row, REQUEST_ID), queue.getInt(row, INSTRUMENT_ID), 0);
+        if (queue.getInt(row, KIND) == KIND_MASS_CANCEL) {
+            cancel.senderId = queue.get(row, SENDER_ID);
+        } else {
+            cancel.targetRequestId = queue.get(row, TARGET_REQUEST_ID);
+            cancel.ageMillis = ages.computeAgeMillis(row);
+        }
+        return cancel;
     }
 }

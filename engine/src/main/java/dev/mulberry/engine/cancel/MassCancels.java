@@ -15,6 +15,7 @@ import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.engine.legacy.Rules5MassCancels;
 import dev.mulberry.protocol.Reason;
+import java.util.function.Consumer;
 
 /**
  * Applies a mass cancel when its first copy arrives at this site: from a client, from the operator, ahead of a backlog or
@@ -94,6 +95,15 @@ public final class MassCancels {
                 && !isKnown(copy)
                 && !deferredCancels.containsCopy(copy)
                 && !ids.mayBeEvicted(copy.accountId, copy.requestId);
+    }
+
+    /** Like {@link DeferredCancels#scanMassCancels}, without those that this site has imported since. */
+    public int scanDeferredCopies(int cursor, int maxRowCount, Consumer<Request> consumer) {
+        return deferredCancels.scanMassCancels(cursor, maxRowCount, copy -> {
+            if (!isKnown(copy)) {
+                consumer.accept(copy);
+            }
+        });
     }
 
     /** Applies a copy that another site has sent ahead of its event. */

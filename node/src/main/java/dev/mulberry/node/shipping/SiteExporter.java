@@ -22,6 +22,7 @@ final class SiteExporter {
     private final OutboundStream[] streamsByOrigin = new OutboundStream[NodeId.MAX_SITE_COUNT];
     private final ImportLag[] lagsByOrigin = new ImportLag[NodeId.MAX_SITE_COUNT];
     private final CancelForwarder cancelForwarder;
+    private final DeferredMassCancelForwarder deferredForwarder;
     private long sendDeadlineNanos = Loop.NO_DEADLINE;
     private long quietFromNanos;
     private boolean hasUrgentEvent;
@@ -34,6 +35,7 @@ final class SiteExporter {
         Arrays.setAll(streamsByOrigin, origin -> new OutboundStream(shard, sender, link, origin));
         Arrays.setAll(lagsByOrigin, _ -> new ImportLag());
         cancelForwarder = new CancelForwarder(shard, sender, link);
+        deferredForwarder = new DeferredMassCancelForwarder(shard, sender, link);
     }
 
     /** Follows the requests in the link's latest heartbeat. */
@@ -51,6 +53,7 @@ final class SiteExporter {
         if (isNewSession) {
             // Starts a new scan, because the previous leader may have lost the cancels that it was sent.
             cancelForwarder.setActive(false);
+            deferredForwarder.restartScan();
         }
         cancelForwarder.setActive(isReceiverBehind);
         if (link.isRetired(engine)) {
@@ -100,7 +103,7 @@ final class SiteExporter {
         if (sendDeadlineNanos == Loop.NO_DEADLINE && (hasSendableEvents() || cancelForwarder.isScanDue(nowNanos))) {
             sendDeadlineNanos = ticks.computeNextSendTick(nowNanos);
         }
-        long deadlineNanos = sendDeadlineNanos;
+        long deadlineNanos = Math.min(sendDeadlineNanos, deferredForwarder.poll(nowNanos));
         for (OutboundStream stream : streamsByOrigin) {
             deadlineNanos = Math.min(deadlineNanos, stream.pollBacklog(nowNanos));
         }

@@ -80,7 +80,7 @@ class CancelScenarioTest extends Scenario {
     }
 
     @Test
-    void massCancelThatIsDeferredAcrossAFailoverEndsWhatPrecedesItsEvent() {
+    void massCancelThatIsDeferredAcrossAFailoverSparesLaterPostings() {
         startCluster();
         SimulatedClient dealer = connectDealer("c");
         SimulatedClient remoteDealer = simulation.connectAccount(dealer.getAccount(), "a");
@@ -98,9 +98,32 @@ class CancelScenarioTest extends Scenario {
         runForMillis(2000);
         simulation.getNodes("c").forEach(node -> node.getClock().setOffset(Duration.ZERO));
         runForMillis(15_000);
-        postOffer(remoteDealer, 50);
 
-        assertThat(buy(connectTrader("a"), 200)).isEqualTo(50);
+        assertThat(buy(connectTrader("a"), 100)).isEqualTo(90);
+    }
+
+    @Test
+    void massCancelsOfASiteThatMayNotStampStopFillsAtTheOthers() {
+        startCluster();
+        SimulatedClient dealer = connectDealer("c");
+        SimulatedClient remoteDealer = simulation.connectAccount(dealer.getAccount(), "a");
+        remoteDealer.setLastRequestId(1_000_000);
+        SimulatedClient trader = connectTrader("b");
+        simulation.getNodes("c").forEach(node -> node.getClock().setOffset(Duration.ofSeconds(2)));
+        runForMillis(10_000);
+        long lastIndex = getEngine("c").getLastIndex(SITE_C);
+
+        for (int count = 0; count < 3; count++) {
+            postOffer(remoteDealer, 90);
+            assertThat(buyLocally(trader, 1)).isOne();
+            cancelAll(dealer);
+            runForMillis(200);
+            assertThat(buyLocally(trader, 1)).isZero();
+        }
+
+        assertThat(getEngine("c").getLastIndex(SITE_C)).isEqualTo(lastIndex);
+        simulation.getNodes("c").forEach(node -> node.getClock().setOffset(Duration.ZERO));
+        runForMillis(15_000);
     }
 
     @Test
