@@ -46,7 +46,7 @@ public final class ShardEngine {
 
     public ShardEngine(EngineSettings settings, EngineListener listener) {
         state = ShardState.createEmpty(settings);
-        orders = new WaitingOrders(state.store(), state.books());
+        orders = new WaitingOrders(state.store(), state.books(), state.controls());
         prefetcher = new EntryPrefetcher(state);
         processor = new EntryProcessor(state, orders, listener, prefetcher);
         queries = new ShardQueries(state);

@@ -12,7 +12,8 @@ import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GatheringTest extends ThreeSiteFixture {
     @Test
@@ -52,17 +53,10 @@ class GatheringTest extends ThreeSiteFixture {
         assertThat(a.sumFills(3) + a.sumFills(4)).isEqualTo(8000);
     }
 
-    @Test
-    void newOrderIsQueuedBehind32Orders() {
-        assertOrderIsQueuedBehind(/* precedingOrderCount= */ 32);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Beyond SHORT_WALK_ROWS, queued orders with a lower limit count too",
-            withExceptions = AssertionError.class)
-    void newOrderIsQueuedBehind33Orders() {
-        assertOrderIsQueuedBehind(/* precedingOrderCount= */ 33);
+    @ParameterizedTest
+    @ValueSource(ints = {32, 33, 50})
+    void newOrderIsQueuedBehindAnyNumberOfOrders(int precedingOrderCount) {
+        assertOrderIsQueuedBehind(precedingOrderCount);
     }
 
     @Test

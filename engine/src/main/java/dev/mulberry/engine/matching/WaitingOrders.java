@@ -7,6 +7,7 @@ import dev.mulberry.engine.ledger.Books;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.RequestRows;
 import dev.mulberry.engine.ledger.Withdrawals;
+import dev.mulberry.engine.site.Controls;
 import dev.mulberry.engine.state.CircularLists;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.StateStore;
@@ -17,6 +18,9 @@ import dev.mulberry.engine.state.Treaps;
 public final class WaitingOrders extends RequestRows {
     /** The expiry of a DAY order, and the time of a timer that is not set. */
     public static final long NEVER = Long.MAX_VALUE;
+
+    /** From this version, a queued order's weight in its priority tree is its remaining quantity. */
+    private static final int WEIGHTED_QUEUE_RULES_VERSION = 6;
 
     private static final int TIMER_TREE = 0;
     private static final RowLayout LAYOUT = createLayout();
@@ -45,6 +49,7 @@ public final class WaitingOrders extends RequestRows {
     private static final int BOOK_REVIEW_CURSOR = 3;
 
     private final Books books;
+    private final Controls controls;
     private final Treaps priorityTrees;
     private final Treaps timers;
     private final Treaps gatheringTrees;
@@ -54,9 +59,10 @@ public final class WaitingOrders extends RequestRows {
     /** The first key of {@link #timers}, which is read after every command. */
     private long nextTimerNanos;
 
-    public WaitingOrders(StateStore store, Books books) {
+    public WaitingOrders(StateStore store, Books books, Controls controls) {
         super(store, "waitingOrders", LAYOUT);
         this.books = books;
+        this.controls = controls;
         priorityTrees = books.createOrderTrees(table, PRIORITY_COLUMNS);
         timers = new Treaps(store.createTable("waitingOrders.timerRoot", 1), 0, table, TIMER_COLUMNS);
         store.addScalar("waitingOrders.nextTimerNanos", () -> nextTimerNanos, value -> nextTimerNanos = value);
@@ -211,8 +217,15 @@ public final class WaitingOrders extends RequestRows {
         return getBookTotal(book, BOOK_QUEUED_QUANTITY);
     }
 
-    /** Returns the part of that quantity which precedes the new {@code order}, or all of it if a short walk cannot tell. */
+    /** Returns the part of that quantity which precedes the new {@code order}. */
     public long sumQueuedQuantityAhead(Order order) {
+        return controls.getRulesVersion() >= WEIGHTED_QUEUE_RULES_VERSION
+                ? priorityTrees.sumWeights(order.getBook(), -order.getLimitRank())
+                : estimateQueuedQuantityAhead(order);
+    }
+
+    /** Rules version 5 counts all queued orders if a short walk cannot tell. */
+    private long estimateQueuedQuantityAhead(Order order) {
         long quantity = 0;
         int row = findBest(order.getBook());
         for (int visitedCount = 0; row != NO_ROW && getLimitRank(row) >= order.getLimitRank(); visitedCount++) {
@@ -292,6 +305,9 @@ public final class WaitingOrders extends RequestRows {
     private void setRemaining(int row, long remaining) {
         if (!isResting(row)) {
             bookTotals.add(getBook(row), BOOK_QUEUED_QUANTITY, remaining - table.get(row, REMAINING));
+            if (controls.getRulesVersion() >= WEIGHTED_QUEUE_RULES_VERSION) {
+                priorityTrees.setWeight(row, remaining);
+            }
         }
         table.set(row, REMAINING, remaining);
     }

@@ -7,15 +7,18 @@ import static dev.mulberry.engine.state.Table.NO_ROW;
  * SumTrees}, an empty tree costs only its root reference.
  *
  * <p>A row's heap priority is a hash of its number, so the shape is deterministic and independent of the keys.
+ *
+ * <p>A row may have a weight, and stores the sum of the weights in its subtree.
  */
 public final class Treaps {
-    /** The number of consecutive long columns that the trees occupy in each row. The last one is reserved. */
+    /** The number of consecutive long columns that the trees occupy in each row. */
     public static final int COLUMN_COUNT = 5;
 
     private static final int MINOR_KEY = 0;
     private static final int MAJOR_KEY = 1;
     private static final int CHILDREN = 2;
     private static final int PARENT = 3;
+    private static final int WEIGHT_SUM = 4;
 
     /** The halves of {@link #CHILDREN}. */
     private static final int LEFT = 0;
@@ -61,6 +64,29 @@ public final class Treaps {
         }
     }
 
+    /** Sets the weight of a row that is in a tree. */
+    public void setWeight(int row, long weight) {
+        long delta = weight - (getWeightSum(row) - getWeightSum(getLeft(row)) - getWeightSum(getRight(row)));
+        for (int node = row; delta != 0 && node != NO_ROW; node = getParent(node)) {
+            rows.add(node, firstColumn + WEIGHT_SUM, delta);
+        }
+    }
+
+    /** Returns the sum of the weights of the rows whose major key is at most {@code maxMajorKey}. */
+    public long sumWeights(int tree, long maxMajorKey) {
+        long sum = 0;
+        for (int node = getRoot(tree); node != NO_ROW; ) {
+            if (getMajorKey(node) <= maxMajorKey) {
+                sum += getWeightSum(node) - getWeightSum(getRight(node));
+                node = getRight(node);
+            } else {
+                node = getLeft(node);
+            }
+        }
+        return sum;
+    }
+
+    /** Removes {@code row}, whose weight must be 0. */
     public void remove(int tree, int row) {
         while (getLeft(row) != NO_ROW && getRight(row) != NO_ROW) {
             int side = computePriority(getLeft(row)) > computePriority(getRight(row)) ? LEFT : RIGHT;
@@ -68,6 +94,7 @@ public final class Treaps {
         }
         replaceSubtree(tree, row, getLeft(row) != NO_ROW ? getLeft(row) : getRight(row));
         rows.set(row, firstColumn + CHILDREN, NO_ROW);
+        rows.set(row, firstColumn + WEIGHT_SUM, 0);
     }
 
     /** Returns the first row, or {@link Table#NO_ROW}. */
@@ -102,6 +129,15 @@ public final class Treaps {
         replaceSubtree(tree, parent, row);
         setChild(tree, parent, side, innerChild);
         setChild(tree, row, RIGHT - side, parent);
+        long total = getWeightSum(parent);
+        if (total != 0) {
+            rows.add(parent, firstColumn + WEIGHT_SUM, getWeightSum(innerChild) - getWeightSum(row));
+            rows.set(row, firstColumn + WEIGHT_SUM, total);
+        }
+    }
+
+    private long getWeightSum(int row) {
+        return rows.get(row, firstColumn + WEIGHT_SUM);
     }
 
     private void replaceSubtree(int tree, int oldRoot, int newRoot) {
