@@ -13,6 +13,7 @@ import dev.mulberry.protocol.Instrument;
 import dev.mulberry.simulator.check.Checkers;
 import dev.mulberry.simulator.check.CommittedLogs;
 import dev.mulberry.simulator.check.ConvergenceChecker;
+import dev.mulberry.simulator.check.HaltChecker;
 import dev.mulberry.simulator.check.OperatorCommands;
 import dev.mulberry.simulator.check.TrackedRequest;
 import dev.mulberry.simulator.check.VerifiedMajorityChecker;
@@ -76,7 +77,13 @@ public final class Simulation {
         scheduler = new Scheduler(seed);
         Recorder recorder = new Recorder(scheduler, traceOutput);
         checkers = new Checkers(settings, scheduler, recorder);
-        cluster = new Cluster(settings, scheduler, recorder, shard -> List.of(checkers.createReplicaObserver(shard)));
+        HaltChecker haltChecker =
+                new HaltChecker(scheduler, site -> getCluster().getNodes(site));
+        cluster = new Cluster(
+                settings,
+                scheduler,
+                recorder,
+                shard -> List.of(checkers.createReplicaObserver(shard), haltChecker.createReplicaObserver(shard)));
         checkers.setNodes(cluster::getNodes);
         cluster.setHostListener(new VerifiedMajorityChecker(cluster));
         referenceData = ReferenceData.createInitial(settings.getSiteCount(), SecretHash.hashSecret(Cluster.SECRET));

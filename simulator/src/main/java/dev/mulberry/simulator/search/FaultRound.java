@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 
 /** Some seconds of random faults under load, followed by the heal and the final verification. */
 record FaultRound(Simulation simulation, RandomWorkload workload, RandomChoices choices) {
+    private static final int ROUNDS_PER_CONTROL_OUTAGE = 10;
     private static final int MAX_BURST_REQUEST_COUNT = 300;
 
     void runRound() {
@@ -45,6 +46,8 @@ record FaultRound(Simulation simulation, RandomWorkload workload, RandomChoices 
         simulation.runFor(phaseDuration);
         if (siteLoss != null) {
             retireSite(siteLoss, diskFaults);
+        } else if (random.nextInt(ROUNDS_PER_CONTROL_OUTAGE) == 0) {
+            new ControlOutage(simulation, choices).runOutage();
         }
         simulation.runFor(phaseDuration);
         faults.stop();
