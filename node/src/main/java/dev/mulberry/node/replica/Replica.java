@@ -307,7 +307,7 @@ public final class Replica implements ApplyScheduler.Backlog {
                 .publishStatus(new ReplicaStatus(
                         group,
                         raftGroup.getStatus(),
-                        raftGroup.isMember() || raftGroup.isRecoveringVoter(),
+                        raftGroup.isMember() || raftGroup.isRecoveringVoter() || hasUnreadableSnapshot(),
                         leader,
                         stateMachine.isAwaitingRollbackCheck(),
                         history.isIntact(),

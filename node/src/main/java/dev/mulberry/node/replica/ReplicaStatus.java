@@ -5,7 +5,8 @@ import dev.mulberry.raft.RaftStatus;
 /**
  * An immutable view of one replica, for operators and placement.
  *
- * @param member whether it belongs to the group, by its own log or, while it is rebuilt, by those of the voters
+ * @param member whether it belongs to the group, by its own log or, while it is rebuilt, by those of the voters.
+ *     One that cannot read its snapshot counts too, because the snapshot holds the members
  * @param leader whether it serves as the group's leader
  * @param awaitingRollbackCheck whether it leads, but takes only cancels until the other sites have answered, or belongs to a
  *     replacement that is importing the history

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A read error may be transient, so a snapshot that meets one is kept until the peers have replaced its contents. */
 class SnapshotReadErrorScenarioTest extends Scenario {
@@ -46,7 +45,6 @@ class SnapshotReadErrorScenarioTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail("a replica without its configuration does not count as a member")
     void nodesAreNotReadyWhileNoReplicaCanReadItsSnapshot() {
         fillOrders(trader, 200);
         List<SimulatedNode> nodes = simulation.getNodes("a");
