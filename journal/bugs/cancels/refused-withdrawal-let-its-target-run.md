@@ -17,5 +17,18 @@ then have looked like a repeat and not have reached the other sites. The mass ca
 
 **Cost.** Up to two entries of the request table for each refused withdrawal.
 
-**Open.** An independent tester (a model) showed that a real node reaches its own memory limit first, and refuses the withdrawal before the engine sees it.
-The fix does not cover that. `MemoryLimitTest.targetOfARefusedWithdrawalDoesNotRunAfterTheMassCancel` is expected to fail.
+**Second cause.** An independent tester (a model) showed that a real node reaches its own limits first, and refused the withdrawal before the
+engine saw it: the gateway at its limit of unanswered requests, and the leader at its limit of rows or at a nearly full disk.
+
+**Second fix.** A gateway at its limit stops reading the connection, so it refuses no cancel of any kind. A leader at its limit proposes the
+withdrawal marked as refused, and the engine leaves the tombstone and refuses it. Under rules version 5 the leader still refuses it itself.
+
+Two simpler forms were rejected on paper. An ordinary local withdrawal leaves a tombstone of the first kind, so the retry would be accepted
+without reaching the other sites. A tombstone that the leader proposes beside its refusal can be lost in an election, after which the gateway
+resends only the mass cancel.
+
+**Test.** `MemoryLimitTest.withdrawalThatMeetsTheLimitWaitsAndKeepsItsTargetFromRunning`, and
+`CancelRefusalTest.refusedWithdrawalStopsItsTargetAtThisSite` and `retryOfARefusedWithdrawalStopsItsTargetAtOtherSites`.
+
+**Cost.** An account with 139,810 unanswered requests on a loop is not read there, also for a shard that works. Its session then times out
+and moves to another node.

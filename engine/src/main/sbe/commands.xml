@@ -97,7 +97,7 @@
     <field name="requestId" id="2" type="int64"/>
     <field name="instrumentId" id="3" type="int32"/>
     <field name="targetRequestId" id="4" type="int64" sinceVersion="4"/>
-    <field name="atAllSites" id="5" type="flag" sinceVersion="4" description="The target may have been sent to another site"/>
+    <field name="atAllSites" id="5" type="uint8" sinceVersion="4" description="1 if the target may have been sent to another site. From rules version 6, 2 if the leader has also refused the withdrawal"/>
     <field name="afterReconnection" id="6" type="flag" sinceVersion="4" description="It may repeat a mass cancel of rules version 3"/>
     <field name="ageMillis" id="7" type="int64" sinceVersion="4" description="If positive, the time since a site accepted it. -2 if it is certainly no resend. Rules version 6 reads only which of these it is"/>
     <field name="senderId" id="8" type="int64" sinceVersion="6" description="If positive, it supersedes the lower mass cancels of this sender and scope"/>

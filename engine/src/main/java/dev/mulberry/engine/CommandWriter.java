@@ -41,6 +41,11 @@ import org.agrona.MutableDirectBuffer;
  * length. {@code commands.xml} describes the commands.
  */
 public final class CommandWriter {
+    /** The {@code atAllSites} of a withdrawal for which the leader has no room. It leaves only a local tombstone. */
+    public static final short REFUSED_WITHDRAWAL = 2;
+
+    public static final int REFUSED_WITHDRAWAL_RULES_VERSION = 6;
+
     /** In place of the age of a mass cancel, says that its client marks every resend, and has not marked this copy. */
     public static final long AGE_OF_FIRST_COPY = MassCancels.AGE_OF_FIRST_COPY;
 

@@ -2,6 +2,7 @@ package dev.mulberry.engine.request;
 
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
+import dev.mulberry.engine.CommandWriter;
 import dev.mulberry.engine.cancel.DeferredCancels;
 import dev.mulberry.engine.cancel.MassCancels;
 import dev.mulberry.engine.command.AmendCommandDecoder;
@@ -166,6 +167,8 @@ public final class RequestIntake {
         }
         if (request.targetRequestId == 0) {
             runMassCancel(hasAllFields && command.afterReconnection() != 0, hasAllFields ? command.ageMillis() : 0);
+        } else if (command.atAllSites() == CommandWriter.REFUSED_WITHDRAWAL) {
+            refuseWithdrawal();
         } else {
             withdrawRequest(command.atAllSites() != 0);
         }
@@ -263,9 +266,7 @@ public final class RequestIntake {
         boolean stopsTarget = lifecycle.isFillable(request.accountId, request.targetRequestId, request.instrumentId);
         if (mayBeElsewhere && !stopsTarget && rowCount >= maxRowCount) {
             if (hasReserve) {
-                // The mass cancel itself may run before the client retries.
-                requests.addUnsentTombstone(request.accountId, request.targetRequestId, request.instrumentId);
-                refuseRequest(Reason.OVERLOADED);
+                refuseWithdrawal();
                 return;
             }
             mayBeElsewhere = false;
@@ -293,6 +294,12 @@ public final class RequestIntake {
                 request.rejectionReason = Reason.REQUEST_EXPIRED.value();
             }
         }
+    }
+
+    /** Stops the target at this site, because the mass cancel itself may run before the client retries. */
+    private void refuseWithdrawal() {
+        state.requests().addUnsentTombstone(request.accountId, request.targetRequestId, request.instrumentId);
+        refuseRequest(Reason.OVERLOADED);
     }
 
     private boolean hasReplacementRules() {

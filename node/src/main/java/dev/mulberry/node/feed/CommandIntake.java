@@ -1,5 +1,9 @@
 package dev.mulberry.node.feed;
 
+import dev.mulberry.engine.CommandWriter;
+import dev.mulberry.engine.command.MassCancelCommandDecoder;
+import dev.mulberry.engine.command.MassCancelCommandEncoder;
+import dev.mulberry.engine.command.MessageHeaderDecoder;
 import dev.mulberry.node.feed.codec.CommandDecoder;
 import dev.mulberry.node.runtime.EngineMemoryBudget.Verdict;
 import dev.mulberry.node.shard.Shard;
@@ -7,6 +11,7 @@ import dev.mulberry.protocol.Reason;
 import java.util.ArrayDeque;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.LongArrayQueue;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Admits and proposes client commands, and attributes the engine's unlogged outcomes to them.
@@ -48,10 +53,12 @@ final class CommandIntake {
         boolean refusable = command.refusable() != 0;
         Verdict memoryVerdict =
                 memoryGuard.checkCommand(shard.getEngine(), command.accountId(), commandBytes, refusable);
-
-        if (refusable
+        boolean isDiskFull = refusable
                 ? shard.getNodeContext().isShardDiskNearlyFull(shard.getShardId())
-                : !diskReserve.admitCommand(command.accountId(), commandBytes)) {
+                : !diskReserve.admitCommand(command.accountId(), commandBytes);
+        if ((isDiskFull || memoryVerdict != Verdict.ADMITTED) && needsTombstone(commandBytes)) {
+            proposeCommand(sender, command, copyAsRefused(commandBytes));
+        } else if (isDiskFull) {
             sender.addRefusal(commandNumber, Reason.DISK_FULL);
         } else if (memoryVerdict == Verdict.ACCOUNT_AT_LIMIT) {
             sender.addAccountLimitRefusal(commandNumber);
@@ -59,12 +66,35 @@ final class CommandIntake {
                 || (refusable && shard.getUnappliedBytes() > MAX_UNAPPLIED_BYTES)) {
             sender.addRefusal(commandNumber, Reason.OVERLOADED);
         } else {
-            commandNumbers.addLong(commandNumber);
-            senders.add(sender);
-            accountIds.addLong(command.accountId());
-            requestIds.addLong(command.requestId());
-            shard.proposeRequest(commandBytes, 0, commandBytes.capacity());
+            proposeCommand(sender, command, commandBytes);
         }
+    }
+
+    private void proposeCommand(Subscription sender, CommandDecoder command, DirectBuffer commandBytes) {
+        commandNumbers.addLong(command.commandNumber());
+        senders.add(sender);
+        accountIds.addLong(command.accountId());
+        requestIds.addLong(command.requestId());
+        shard.proposeRequest(commandBytes, 0, commandBytes.capacity());
+    }
+
+    /** The engine refuses a withdrawal itself, so that its tombstone commits before the mass cancel behind it. */
+    private boolean needsTombstone(DirectBuffer command) {
+        MessageHeaderDecoder header = new MessageHeaderDecoder().wrap(command, 0);
+        return header.templateId() == MassCancelCommandDecoder.TEMPLATE_ID
+                && new MassCancelCommandDecoder()
+                                .wrapAndApplyHeader(command, 0, header)
+                                .targetRequestId()
+                        != 0
+                && shard.getEngine().getRulesVersion() >= CommandWriter.REFUSED_WITHDRAWAL_RULES_VERSION;
+    }
+
+    private static DirectBuffer copyAsRefused(DirectBuffer withdrawal) {
+        UnsafeBuffer copy = new UnsafeBuffer(BatchReader.copyBytes(withdrawal, 0, withdrawal.capacity()));
+        new MassCancelCommandEncoder()
+                .wrap(copy, MessageHeaderDecoder.ENCODED_LENGTH)
+                .atAllSites(CommandWriter.REFUSED_WITHDRAWAL);
+        return copy;
     }
 
     void submitOwnCommand(DirectBuffer command, int length) {

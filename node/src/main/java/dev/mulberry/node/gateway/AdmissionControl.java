@@ -2,7 +2,6 @@ package dev.mulberry.node.gateway;
 
 import dev.mulberry.protocol.Reason;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether one shard's queue at a gateway takes another request. Refusing here costs the shard nothing.
@@ -12,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * each interval. Shedding starts when that has grown for several intervals, far above its long-term minimum, the <em>base
  * delay</em>. The queue is then limited to what the shard completes in the target delay, which keeps the shard busy.
  *
- * <p>Fixed capacities bound the queues in every other case. Cancels are exempt, and meet only the {@link MemoryLimit}.
+ * <p>Fixed capacities bound the queues in every other case. Cancels are exempt; {@link SessionInput} bounds them.
  */
 final class AdmissionControl {
     static final Rejection OVERLOADED = new Rejection(Reason.OVERLOADED, "the shard's request queue is full");
@@ -73,11 +72,6 @@ final class AdmissionControl {
                         && pool.countCompetingCommands(account) < (long) factor * loopCapacity);
         hasRefused |= !admitted;
         return admitted && pool.getMemoryLimit().checkRoom(account, MEMORY_DIVISOR) == null;
-    }
-
-    /** Returns why the session's next cancel is refused, or null. */
-    static @Nullable Rejection checkCancel(CommandPool pool, Session session) {
-        return pool.getMemoryLimit().checkRoom(session.getUsage(), 1);
     }
 
     void recordCompletion(int queuedCount, long arrivalNanos, long nowNanos) {

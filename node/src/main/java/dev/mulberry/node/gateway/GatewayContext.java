@@ -11,8 +11,10 @@ import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.RequestRejectedEncoder;
 import dev.mulberry.storage.BackgroundExecutor;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -33,6 +35,7 @@ final class GatewayContext {
     private final Map<ClientResource, MemoryLimit> memoryLimits = new EnumMap<>(ClientResource.class);
     private final Int2ObjectHashMap<AccountUsage> usagesByAccountId = new Int2ObjectHashMap<>();
     private final FairScheduler scheduler = new FairScheduler();
+    private final List<SessionInput> stalledInputs = new ArrayList<>();
     private final ElectionGate electionGate = new ElectionGate();
     private final CommandPool commandPool;
     private final Set<Session> subscribedSessions = new LinkedHashSet<>();
@@ -88,8 +91,16 @@ final class GatewayContext {
     /** Starts a poll with a new budget. */
     void runWaitingJobs() {
         pollNumber++;
+        if (!stalledInputs.isEmpty()) {
+            stalledInputs.removeIf(SessionInput::tryResume);
+        }
         scheduler.getBudget().reset(ROWS_PER_POLL);
         scheduler.runJobs();
+    }
+
+    /** Adds an input that waits for room among the unanswered requests. Each poll tries to resume it. */
+    void addStalledInput(SessionInput input) {
+        stalledInputs.add(input);
     }
 
     void addSubscribedSession(Session session) {
@@ -144,6 +155,10 @@ final class GatewayContext {
 
     BackgroundExecutor getBackgroundExecutor() {
         return loop.getBackgroundExecutor();
+    }
+
+    long getWallNanos() {
+        return loop.getTimeSource().getWallNanos();
     }
 
     long getNowNanos() {

@@ -154,9 +154,7 @@ final class RequestHandler {
         frame.decode(cancel);
         cursor.setAll(_ -> LogPosition.START);
         long targetRequestId = cancel.targetRequestId();
-        Rejection rejection = selectFirst(
-                RequestValidator.checkRequestId("targetRequestId", targetRequestId),
-                AdmissionControl.checkCancel(context.getCommandPool(), session));
+        Rejection rejection = RequestValidator.checkRequestId("targetRequestId", targetRequestId);
         if (validateRequest(session, cancel.requestId(), rejection)) {
             int length = commands.writeCancel(
                     session.getAccount().id(), cancel.requestId(), cancel.instrumentId(), targetRequestId);
@@ -175,7 +173,7 @@ final class RequestHandler {
         int instrumentId = massCancel.instrumentId();
         cursor.setAll(_ -> LogPosition.START);
 
-        if (!validateRequest(session, requestId, AdmissionControl.checkCancel(context.getCommandPool(), session))) {
+        if (!validateRequest(session, requestId, /* argumentRejection= */ null)) {
             return;
         }
         SessionMassCancels massCancels = session.getMassCancels();
@@ -218,17 +216,13 @@ final class RequestHandler {
                 RequestValidator.checkRequestId("targetRequestId", request.targetRequestId()))) {
             return;
         }
-        PendingCommand.MassCancelProgress progress = session.getMassCancels().prepareCopy(request.massCancelId());
-        if (AdmissionControl.checkCancel(context.getCommandPool(), session) != null) {
-            progress.refused = true;
-        } else {
-            submitWithdrawal(
-                    session,
-                    request.massCancelId(),
-                    request.instrumentId(),
-                    request.targetRequestId(),
-                    request.atAllSitesRaw() != 0);
-        }
+        session.getMassCancels().prepareCopy(request.massCancelId());
+        submitWithdrawal(
+                session,
+                request.massCancelId(),
+                request.instrumentId(),
+                request.targetRequestId(),
+                request.atAllSitesRaw() != 0);
     }
 
     private void submitWithdrawal(

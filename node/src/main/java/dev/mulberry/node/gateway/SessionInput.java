@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Splits one connection's input into messages, within the loop's work budget. Once an account's input has used its rows for a poll,
  * the rest waits its turn in the {@link FairScheduler} and the socket is not read, so TCP slows the sender. Nothing is refused or
- * reordered.
+ * reordered. Input also waits while the account is at its limit of unanswered requests: a refused withdrawal would let its
+ * target outlive the mass cancel behind it.
  */
 final class SessionInput implements ClientConnectionListener, FrameReader.Handler {
     /** What an account may spend between two polls before its input waits: about 500 requests. */
@@ -93,7 +94,22 @@ final class SessionInput implements ClientConnectionListener, FrameReader.Handle
 
     @Override
     public boolean isPaused() {
-        return budget.getSpentRowCount() >= rowLimit || session.isClosed();
+        return budget.getSpentRowCount() >= rowLimit || session.isClosed() || isAtCommandLimit();
+    }
+
+    /** Schedules the waiting input and returns true, unless it must go on waiting for room. */
+    boolean tryResume() {
+        if (isAtCommandLimit() && !session.isClosed()) {
+            return false;
+        }
+        context.getScheduler().addJob(session.getAccount().id(), this::readWaitingInput);
+        return true;
+    }
+
+    /** Only a subscribed session can send requests. */
+    private boolean isAtCommandLimit() {
+        return session.isSubscribed()
+                && context.getCommandPool().getMemoryLimit().checkRoom(session.getUsage(), 1) != null;
     }
 
     private int readAtOnce(DirectBuffer buffer, int offset, int length) {
@@ -138,7 +154,10 @@ final class SessionInput implements ClientConnectionListener, FrameReader.Handle
     }
 
     private void addJob() {
-        context.getScheduler().addJob(session.getAccount().id(), this::readWaitingInput);
+        if (!tryResume()) {
+            context.getCounter("gateway_input_stalls").increment();
+            context.addStalledInput(this);
+        }
     }
 
     private void readWaitingInput() {

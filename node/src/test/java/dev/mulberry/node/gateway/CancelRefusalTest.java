@@ -15,7 +15,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Limits and shard selections do not apply to a cancel whose target is live. */
 class CancelRefusalTest extends VenueFixture {
@@ -92,18 +91,44 @@ class CancelRefusalTest extends VenueFixture {
     }
 
     @Test
-    @ExpectedToFail("The shard with the target runs it, and a shard without one refuses it")
-    void massCancelOfAllInstrumentsThatEndsAPostingIsNotRefused() {
-        cancelAllBeyondTheDiskAllowance();
-
-        assertThat(dealer.reasons).isEmpty();
-    }
-
-    @Test
     void massCancelThatOnlySomeShardsRunIsNotReportedAsHavingChangedNothing() {
         cancelAllBeyondTheDiskAllowance();
 
         assertThat(dealer.reasons).containsExactly(Reason.OUTCOME_UNKNOWN);
+        assertThat(countAcceptances(dealer)).isEqualTo(4096);
+    }
+
+    @Test
+    void massCancelBeyondTheDiskAllowanceIsAcceptedAtAnotherSite() {
+        cancelAllBeyondTheDiskAllowance();
+        FakeClient relay = venue.connect("b1", "dealer-1");
+
+        relay.cancelAll(6000);
+        venue.runMillis(500);
+
+        assertThat(relay.reasons).isEmpty();
+        assertThat(countAcceptances(relay)).isOne();
+    }
+
+    @Test
+    void refusedWithdrawalStopsItsTargetAtThisSite() {
+        sendMassCancelWithRefusedWithdrawal();
+
+        venue.connect("a1", "dealer-1").post(5999, 0, 30);
+        venue.runMillis(500);
+        assertThat(leader.getEngine().getPostingCount()).isZero();
+    }
+
+    @Test
+    void retryOfARefusedWithdrawalStopsItsTargetAtOtherSites() {
+        sendMassCancelWithRefusedWithdrawal();
+
+        withdrawAtAllSites();
+        venue.runMillis(500);
+        FakeClient remoteDealer = venue.connect("b1", "dealer-1");
+        remoteDealer.post(5999, 0, 30);
+        venue.runMillis(500);
+        assertThat(remoteDealer.getReportTypes()).doesNotContain(ReportType.POSTED);
     }
 
     @ParameterizedTest
@@ -175,6 +200,15 @@ class CancelRefusalTest extends VenueFixture {
         venue.runMillis(500);
         assertThat(venue.getLeader(FakeVenue.SITE_B, 0).getEngine().getWaitingOrderCount())
                 .isOne();
+    }
+
+    private void sendMassCancelWithRefusedWithdrawal() {
+        exhaustDiskAllowance();
+        withdrawAtAllSites();
+        sendMassCancel(dealer, 6000, 0);
+        venue.runMillis(50);
+        assertThat(dealer.reasons).endsWith(Reason.OUTCOME_UNKNOWN);
+        leader.getNodeContext().setDiskNearlyFull(false);
     }
 
     private void withdrawAtAllSites() {

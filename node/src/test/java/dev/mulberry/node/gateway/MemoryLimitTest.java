@@ -12,6 +12,7 @@ import dev.mulberry.protocol.InstrumentQueryEncoder;
 import dev.mulberry.protocol.MassCancelAcceptedDecoder;
 import dev.mulberry.protocol.MassCancelEncoder;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.TimeInForce;
 import dev.mulberry.protocol.WithdrawRequestEncoder;
 import java.util.List;
@@ -21,7 +22,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemoryLimitTest {
     private final FakeVenue venue = new FakeVenue(1, 256 << 20);
@@ -98,41 +98,37 @@ class MemoryLimitTest {
     }
 
     @Test
-    void refusesOnlyTheCancelsOfTheAccountThatHasTooManyUnanswered() {
+    void stopsReadingOnlyTheAccountThatHasTooManyUnansweredCancels() {
         long limit = ClientResource.COMMANDS.getAccountLimit(settings);
         FakeClient flooder = venue.connect("a1", "trader-1");
-        venue.getLeader(FakeVenue.SITE_A, 0).committing = false;
-        flooder.sendTogether(() -> LongStream.rangeClosed(0, limit).forEach(index -> flooder.cancel(2 + index, 0, 1)));
+        fillCommandLimit(flooder);
+        flooder.cancel(limit + 2, 1, 1);
+        neighbour.cancel(2, 1, 1);
         venue.runMillis(100);
-        neighbour.buy(1, 0, 1);
-        neighbour.cancel(2, 0, 1);
-        venue.runMillis(5);
 
-        assertThat(flooder.details)
-                .containsExactly(
-                        "the account is at its limit of " + limit + " unanswered requests on this gateway loop");
-        assertThat(neighbour.reasons).isEmpty();
+        assertThat(flooder.getReportTypes()).isEmpty();
+        assertThat(neighbour.getReportTypes()).contains(ReportType.CANCEL_PENDING);
+
+        venue.getLeader(FakeVenue.SITE_A, 0).committing = true;
+        venue.runMillis(4000);
+
+        assertThat(flooder.reasons).isEmpty();
+        assertThat(flooder.reports.stream().map(report -> report.requestId()).distinct())
+                .hasSize((int) limit + 1);
     }
 
     @Test
-    void massCancelIsNotAcceptedIfItsWithdrawalMetTheLimit() {
+    void withdrawalThatMeetsTheLimitWaitsAndKeepsItsTargetFromRunning() {
         FakeClient trader = venue.connect("a1", "trader-1");
-        long massCancelId = sendMassCancelWithRefusedWithdrawal(trader);
-
-        assertThat(trader.reasons).containsExactly(Reason.OUTCOME_UNKNOWN);
-        assertThat(trader.getTemplateIds()).doesNotContain(MassCancelAcceptedDecoder.TEMPLATE_ID);
-
+        long massCancelId = ClientResource.COMMANDS.getAccountLimit(settings) + 10;
+        fillCommandLimit(trader);
         sendWithdrawal(trader, massCancelId);
+        venue.runMillis(100);
+        venue.getLeader(FakeVenue.SITE_A, 0).committing = true;
+        venue.runMillis(4000);
         sendMassCancel(trader, massCancelId);
-
+        assertThat(trader.reasons).isEmpty();
         assertThat(trader.getTemplateIds()).containsOnlyOnce(MassCancelAcceptedDecoder.TEMPLATE_ID);
-    }
-
-    @Test
-    @ExpectedToFail("A withdrawal that a node refuses never reaches the engine")
-    void targetOfARefusedWithdrawalDoesNotRunAfterTheMassCancel() {
-        FakeClient trader = venue.connect("a1", "trader-1");
-        long massCancelId = sendMassCancelWithRefusedWithdrawal(trader);
 
         venue.runMillis(30_000);
         venue.connect("a1", "trader-1")
@@ -143,18 +139,10 @@ class MemoryLimitTest {
                 .isZero();
     }
 
-    private long sendMassCancelWithRefusedWithdrawal(FakeClient trader) {
+    private void fillCommandLimit(FakeClient client) {
         long limit = ClientResource.COMMANDS.getAccountLimit(settings);
-        long massCancelId = limit + 10;
         venue.getLeader(FakeVenue.SITE_A, 0).committing = false;
-        trader.sendTogether(() -> LongStream.range(0, limit).forEach(index -> trader.cancel(2 + index, 0, 1)));
-        sendWithdrawal(trader, massCancelId);
-        venue.runMillis(100);
-        venue.getLeader(FakeVenue.SITE_A, 0).committing = true;
-        venue.runMillis(1000);
-
-        sendMassCancel(trader, massCancelId);
-        return massCancelId;
+        client.sendTogether(() -> LongStream.range(0, limit).forEach(index -> client.cancel(2 + index, 0, 1)));
     }
 
     private static void sendWithdrawal(FakeClient client, long massCancelId) {
