@@ -8,10 +8,13 @@ import dev.mulberry.client.MulberryClient;
 import dev.mulberry.client.RequestHandle;
 import dev.mulberry.client.Session;
 import dev.mulberry.client.model.AccountDefinition;
+import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Outcome;
 import dev.mulberry.client.model.Post;
+import dev.mulberry.client.model.Request;
+import dev.mulberry.client.model.Resolution;
 import dev.mulberry.client.session.SessionOptions;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Instrument;
@@ -123,6 +126,32 @@ class SiteCommandTest {
     }
 
     @Test
+    void cancelAndResolveCountsTheFillsOfEverySite() throws InterruptedException {
+        Session dealer = openSession(0, "dealer", secret);
+        Session partitionedDealer = openSession(2, "dealer", secret);
+        Session trader = openSession(0, "trader", secret);
+        Session partitionedTrader = openSession(2, "trader", secret);
+        Post generated = Post.offer(dealer.nextRequestId(), instrument, PRICE, 9_000);
+        dealer.submit(generated).getConfirmation().join();
+        waitForFill(trader);
+        assertThat(resolveRequest(dealer, generated).getFilledQuantity()).isOne();
+
+        Post sentTwice = Post.offer(7, instrument, PRICE, 9_000);
+        cluster.applyFault(new Fault(Fault.Kind.PARTITION, "c"));
+        dealer.submit(sentTwice).getOutcome().join();
+        waitForFill(trader);
+        // The first run must precede the resolver's shortest search period.
+        Thread.sleep(1500);
+        partitionedDealer.submit(sentTwice).getOutcome().join();
+        waitForFill(partitionedTrader);
+        cluster.applyFault(new Fault(Fault.Kind.HEAL, "c"));
+        assertThat(resolveRequest(dealer, sentTwice).getFilledQuantity()).isEqualTo(2);
+
+        Order unsent = Order.buy(trader.nextRequestId(), instrument, PRICE, 1);
+        assertThat(resolveRequest(trader, unsent).hasRun()).isFalse();
+    }
+
+    @Test
     void closeAndDisablePrintTheCommandForAPartitionedSiteAndRunOnce() {
         Session dealer = openSession(2, "dealer", secret);
         Session trader = openSession(0, "trader", secret);
@@ -173,6 +202,11 @@ class SiteCommandTest {
     private Session openSession(int site, String account, String accountSecret) {
         return client.connect(
                         cluster.getConfiguration().getClientAddresses(site), SessionOptions.of(account, accountSecret))
+                .join();
+    }
+
+    private Resolution resolveRequest(Session session, Request target) {
+        return session.cancelAndResolve(new Cancel(session.nextRequestId(), instrument, target.requestId()))
                 .join();
     }
 

@@ -48,6 +48,7 @@ final class RequestIds {
 
     /** The state that all accounts of a process share, so that its ids rise across them. Guarded by its own lock. */
     static final class Sequence {
+        private final GeneratedIds generatedIds = new GeneratedIds();
         private long lastId;
 
         /** What {@link #lastId} would be without the ids of other processes, which may themselves follow this one's. */
@@ -100,6 +101,13 @@ final class RequestIds {
         return this;
     }
 
+    /** Returns whether {@code requestId} is among the latest ids that this process has generated. */
+    boolean hasGenerated(long requestId) {
+        synchronized (sequence) {
+            return sequence.generatedIds.containsId(requestId);
+        }
+    }
+
     PostingSites getPostingSites() {
         return postingSites;
     }
@@ -139,6 +147,7 @@ final class RequestIds {
             }
             sequence.burstEndMicros = Math.max(sequence.burstEndMicros, nowMicros) + requestId - previousId;
             sequence.lastId = requestId;
+            sequence.generatedIds.addId(requestId);
             return requestId;
         }
     }

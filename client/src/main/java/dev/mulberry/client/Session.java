@@ -143,9 +143,9 @@ public final class Session implements AutoCloseable {
     }
 
     /**
-     * Returns a future after whose completion the session misses no new report of its account. It is already complete when {@code
-     * connect} is, unless the node has not reached the leader of some shard. A session's own requests and reads wait for the
-     * stream of their shard in any case.
+     * Returns a future that completes once the reports of every shard have started. It is already complete when {@code connect}
+     * is, unless the node has not reached the leader of some shard. That shard's reports since the logon then follow later.
+     * A session's own requests and reads wait for the stream of their shard in any case.
      */
     public CompletableFuture<Void> getStreamStart() {
         return driver.getCore().getStreamStart().getCompletion().copy();
@@ -255,7 +255,8 @@ public final class Session implements AutoCloseable {
                         "the cancel was rejected with " + outcome.reason() + " " + outcome.detail());
             }
             Report cancelled = outcome.reports().get(outcome.reports().size() - 1);
-            return new TargetResolver(cancel, cancelled, tracker.getRequestIds().getPostingSites(), this::sendQuery)
+            RequestIds ids = tracker.getRequestIds();
+            return new TargetResolver(cancel, cancelled, ids::hasGenerated, ids.getPostingSites(), this::sendQuery)
                     .resolveTarget();
         });
     }

@@ -11,16 +11,16 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 
 /**
  * Reads what the target of a final cancel did. A search takes time in proportion to the account's events on the instrument, and
- * most targets are recent, so it covers growing periods before the cancel until it finds the target's first report.
+ * most targets are recent. So if this process generated the target's id, and sent a posting to one site only, the search covers
+ * growing periods before the cancel until it finds the first report. Any other target may have run elsewhere at any earlier time.
  */
 public final class TargetResolver {
     private static final List<Duration> SEARCH_PERIODS =
             List.of(Duration.ofSeconds(1), Duration.ofMinutes(1), Duration.ofMinutes(30), Duration.ofDays(1));
-
-    private static final Duration MAX_CLOCK_ID_AGE = Duration.ofDays(30);
 
     /** The documented limit for the clocks of an account. */
     private static final Duration MAX_CLOCK_ID_LEAD = Duration.ofSeconds(20);
@@ -33,23 +33,32 @@ public final class TargetResolver {
 
     private final Cancel cancel;
     private final Report cancelled;
+    private final LongPredicate generatedIds;
     private final PostingSites postingSites;
     private final Function<Query<List<Report>>, CompletableFuture<List<Report>>> querySender;
 
-    /** @param cancelled the final report of {@code cancel} */
+    /**
+     * @param cancelled the final report of {@code cancel}
+     * @param generatedIds accepts only ids that this process has generated from its clock
+     */
     public TargetResolver(
             Cancel cancel,
             Report cancelled,
+            LongPredicate generatedIds,
             PostingSites postingSites,
             Function<Query<List<Report>>, CompletableFuture<List<Report>>> querySender) {
         this.cancel = cancel;
         this.cancelled = cancelled;
+        this.generatedIds = generatedIds;
         this.postingSites = postingSites;
         this.querySender = querySender;
     }
 
     public CompletableFuture<Resolution> resolveTarget() {
-        int firstPeriodIndex = postingSites.mayHaveSentToTwoSites(cancel.targetRequestId()) ? SEARCH_PERIODS.size() : 0;
+        long targetId = cancel.targetRequestId();
+        boolean isBounded = cancelled.reason() == Reason.UNKNOWN_TARGET
+                || (generatedIds.test(targetId) && !postingSites.mayHaveSentToTwoSites(targetId));
+        int firstPeriodIndex = isBounded ? 0 : SEARCH_PERIODS.size();
         return searchPeriod(firstPeriodIndex).thenApply(reports -> Resolution.of(cancelled, reports));
     }
 
@@ -65,7 +74,7 @@ public final class TargetResolver {
             if (reports.stream().noneMatch(this::startsTarget)) {
                 return searchPeriod(periodIndex + 1);
             }
-            long earliestTimestamp = findEarliestStart(reports, minTimestamp);
+            long earliestTimestamp = findEarliestStart(reports);
             return earliestTimestamp < minTimestamp
                     ? readReports(earliestTimestamp)
                     : CompletableFuture.completedFuture(reports);
@@ -76,17 +85,11 @@ public final class TargetResolver {
         return querySender.apply(new RequestStatusQuery(cancel.instrument(), cancel.targetRequestId(), minTimestamp));
     }
 
-    /**
-     * Returns the timestamp from which another site may have run the target. An id from a clock tells it. A dealer's request with another
-     * id gets {@code minTimestamp}, because a dealer's whole history can take minutes to search.
-     */
-    private long findEarliestStart(List<Report> reports, long minTimestamp) {
+    /** Returns the timestamp at which the id was generated at the earliest. Another process may have resent it since. */
+    private long findEarliestStart(List<Report> reports) {
         boolean isDealer = reports.stream().anyMatch(report -> DEALER_REPORT_TYPES.contains(report.type()));
-        long idNanos = TimeUnit.MICROSECONDS.toNanos(cancel.targetRequestId());
-        if (Math.abs(cancelled.timestamp() - idNanos) < MAX_CLOCK_ID_AGE.toNanos()) {
-            return idNanos - (isDealer ? MAX_DEALER_CLOCK_ID_LEAD : MAX_CLOCK_ID_LEAD).toNanos();
-        }
-        return isDealer ? minTimestamp : 0;
+        return TimeUnit.MICROSECONDS.toNanos(cancel.targetRequestId())
+                - (isDealer ? MAX_DEALER_CLOCK_ID_LEAD : MAX_CLOCK_ID_LEAD).toNanos();
     }
 
     /** A rejection does not count, because an earlier copy may have run at another site. */

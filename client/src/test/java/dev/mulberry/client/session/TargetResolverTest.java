@@ -15,14 +15,15 @@ import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.RequestStatusQueryDecoder;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An application has sent one id to two sites, ten seconds apart, and each has filled 10. */
 class TargetResolverTest extends SessionFixture {
@@ -31,6 +32,8 @@ class TargetResolverTest extends SessionFixture {
 
     private final List<Report> history = new ArrayList<>();
     private final PostingSites postingSites = new PostingSites();
+    private final Set<Long> generatedIds = new HashSet<>();
+    private long minSearchedTimestamp = Long.MAX_VALUE;
 
     @ParameterizedTest
     @ValueSource(longs = {7, START_MICROS})
@@ -43,15 +46,18 @@ class TargetResolverTest extends SessionFixture {
     }
 
     @Test
-    void aPostingWithAClockIdHasTheFillsOfBothSites() {
+    void aPostingWithAGeneratedIdHasTheFillsOfBothSitesWithoutASearchOfAllHistory() {
+        generatedIds.add(START_MICROS);
         addPostings(START_MICROS);
 
         assertThat(resolveFilledQuantity(START_MICROS)).isEqualTo(20);
+        assertThat(minSearchedTimestamp).isPositive();
     }
 
     @ParameterizedTest
     @ValueSource(longs = {7, START_MICROS + 15_000_000})
     void aPostingThatThisProcessSentToBothSitesHasTheFillsOfBoth(long requestId) {
+        generatedIds.add(requestId);
         startSession(OPTIONS);
         core.setPostingSites(postingSites);
         sendRequest(Post.offer(requestId, BOND, 100, 10));
@@ -66,12 +72,12 @@ class TargetResolverTest extends SessionFixture {
         assertThat(postingSites.mayHaveSentToTwoSites(requestId + 2)).isFalse();
     }
 
-    @ExpectedToFail("only a search of all of a dealer's fills could find the first run of a counter id")
-    @Test
-    void aPostingWithACounterIdOfAnotherProcessHasTheFillsOfBothSites() {
-        addPostings(7);
+    @ParameterizedTest
+    @ValueSource(longs = {7, START_MICROS + 15_000_000})
+    void aPostingOfAnotherProcessHasTheFillsOfBothSites(long requestId) {
+        addPostings(requestId);
 
-        assertThat(resolveFilledQuantity(7)).isEqualTo(20);
+        assertThat(resolveFilledQuantity(requestId)).isEqualTo(20);
     }
 
     private void addPostings(long requestId) {
@@ -89,7 +95,12 @@ class TargetResolverTest extends SessionFixture {
                 cancel.requestId(),
                 ReportType.CANCELLED,
                 report -> report.targetRequestId(targetId).reason(Reason.TARGET_CLOSED));
-        return new TargetResolver(cancel, history.get(history.size() - 1), postingSites, this::answerQuery)
+        return new TargetResolver(
+                        cancel,
+                        history.get(history.size() - 1),
+                        generatedIds::contains,
+                        postingSites,
+                        this::answerQuery)
                 .resolveTarget()
                 .join()
                 .getFilledQuantity();
@@ -100,6 +111,7 @@ class TargetResolverTest extends SessionFixture {
         writer.endFrame(((RequestStatusQuery) query).encodeMessage(1, new Cursor(0, 0, 0), writer));
         new FrameReader().read(writer.getBuffer(), 0, writer.getLength(), frame -> {
             long minTimestamp = frame.decode(new RequestStatusQueryDecoder()).minTimestamp();
+            minSearchedTimestamp = Math.min(minSearchedTimestamp, minTimestamp);
             query.getResult()
                     .complete(history.stream()
                             .filter(report -> report.timestamp() >= minTimestamp)

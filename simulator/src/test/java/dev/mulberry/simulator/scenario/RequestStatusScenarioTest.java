@@ -24,12 +24,12 @@ class RequestStatusScenarioTest extends Scenario {
     void resolvingARecentPostingTakesNoLongerAfterManyFills() {
         startCluster();
         SimulatedClient dealer = connectDealer("a");
-        TrackedRequest<Post> oldPosting = postOffer(dealer, 90_000);
-        long initialNanos = measureResolution(dealer, postOffer(dealer, 9), 0);
+        TrackedRequest<Post> oldPosting = postWithClockId(dealer, 90_000);
+        long initialNanos = measureResolution(dealer, postWithClockId(dealer, 9), 0);
         fillOrders(connectTrader("a"), 2_000);
         runForMillis(2_000);
 
-        assertThat(measureResolution(dealer, postOffer(dealer, 9), 0))
+        assertThat(measureResolution(dealer, postWithClockId(dealer, 9), 0))
                 .isLessThan(initialNanos + TimeUnit.MILLISECONDS.toNanos(5));
         measureResolution(dealer, oldPosting, 20_000);
     }
@@ -66,7 +66,7 @@ class RequestStatusScenarioTest extends Scenario {
     void theResendOfACancelWhoseAnswerIsArchivedEndsAsUnknown() {
         startClusterWithRetention();
         SimulatedClient dealer = connectDealer("a");
-        TrackedRequest<Cancel> cancel = simulation.awaitOutcome(dealer.cancel(postOffer(dealer, 9)));
+        TrackedRequest<Cancel> cancel = simulation.awaitOutcome(dealer.cancel(postWithClockId(dealer, 9)));
         postOffer(dealer, 30_000);
         // Requests at another site evict nothing from this site's request table.
         SimulatedClient trader = connectTrader("b");
@@ -125,13 +125,23 @@ class RequestStatusScenarioTest extends Scenario {
         return simulation.awaitResult(client.sendQuery(Queries.readRequestStatus(getInstrument(), requestId)));
     }
 
+    private TrackedRequest<Post> postWithClockId(SimulatedClient dealer, long quantity) {
+        dealer.setLastRequestId(TimeUnit.NANOSECONDS.toMicros(
+                simulation.getCluster().getScheduler().getWallNanos()));
+        return postOffer(dealer, quantity);
+    }
+
     /** Cancels {@code posting}, and returns the nanoseconds that reading its fills then takes. */
     private long measureResolution(SimulatedClient dealer, TrackedRequest<Post> posting, long expectedQuantity) {
         TrackedRequest<Cancel> cancel = simulation.awaitOutcome(dealer.cancel(posting));
         Scheduler scheduler = simulation.getCluster().getScheduler();
         long startNanos = scheduler.getNowNanos();
         Resolution resolution = simulation.awaitResult(new TargetResolver(
-                        cancel.getRequest(), cancel.getReports().getLast(), new PostingSites(), dealer::sendQuery)
+                        cancel.getRequest(),
+                        cancel.getReports().getLast(),
+                        _ -> true,
+                        new PostingSites(),
+                        dealer::sendQuery)
                 .resolveTarget());
         assertThat(resolution.hasRun()).isTrue();
         assertThat(resolution.getFilledQuantity()).isEqualTo(expectedQuantity);
