@@ -52,6 +52,7 @@
   <sbe:message name="ReplayRequest" id="3">
     <field name="replayId" id="1" type="int64"/>
     <field name="fromPresent" id="2" type="flag"/>
+    <field name="startTimestamp" id="6" type="int64" description="If positive, the answer is an empty page that ends at this time"/>
     <group name="streams" id="3">
       <field name="accountId" id="4" type="account"/>
       <field name="after" id="5" type="cursor"/>

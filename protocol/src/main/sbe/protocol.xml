@@ -189,12 +189,15 @@
 
   <!--
     Client: starts the report stream; required once before any trading request. For each listed shard the
-    stream resumes after the cursor; for every other shard it starts at the present. A cursor that is ahead of
+    stream resumes after the cursor; for every other shard it starts at the present or, if its leader does not answer
+    within 1 s of startTimestamp, with the first event after that time. A cursor that is ahead of
     this site blocks nothing: it only suppresses the reports up to it.
   -->
   <sbe:message name="SubscribeReports" id="5">
     <field name="cancelOnDisconnectMillis" id="1" type="int32" description="Mass cancel after this long without a session; 0 disables"/>
     <field name="dropCopy" id="2" type="BooleanType" description="Operators only: the reports of every account"/>
+    <field name="startTimestamp" id="10" type="optionalTimestamp" sinceVersion="5"
+           description="The reference time of the session's first subscription, or 0 for now"/>
     <group name="cursors" id="3">
       <field name="shard" id="4" type="uint8"/>
       <field name="cursor" id="5" type="cursor"/>

@@ -27,22 +27,35 @@ final class Cursors {
 
     static final int POSITION_COUNT = Protocol.MAX_SHARD_COUNT * Protocol.MAX_SITE_COUNT * KIND_COUNT;
 
-    /** One bit per shard whose delivered positions are known. The stream of any other shard starts at the present. */
+    /** One bit per shard whose delivered positions are known. The stream of any other shard starts at {@link #startTimestamp}. */
     private long startedShardMask;
+
+    /** The reference time of the first subscription while a stream has yet to start, or {@link Protocol#NO_TIMESTAMP}. */
+    private long startTimestamp;
 
     private final long[] positions;
 
     /** The fills of which a drop copy has had the first report and not the second. */
     private final Set<EventId> incompleteEvents;
 
-    Cursors(long startedShardMask, long[] positions, List<EventId> incompleteEvents) {
+    Cursors(long startedShardMask, long startTimestamp, long[] positions, List<EventId> incompleteEvents) {
+        this.startTimestamp = startTimestamp;
         this.incompleteEvents = new LinkedHashSet<>(incompleteEvents);
         this.startedShardMask = startedShardMask;
         this.positions = positions;
     }
 
     ResumeToken createToken(long coveredShardMask) {
-        return new ResumeToken(coveredShardMask, startedShardMask, positions, List.copyOf(incompleteEvents));
+        return new ResumeToken(
+                coveredShardMask, startedShardMask, startTimestamp, positions, List.copyOf(incompleteEvents));
+    }
+
+    long getStartTimestamp() {
+        return startTimestamp;
+    }
+
+    void setStartTimestamp(long timestamp) {
+        startTimestamp = timestamp;
     }
 
     boolean isStarted(int shard) {
@@ -126,6 +139,7 @@ final class Cursors {
     }
 
     void encodeSubscription(SubscribeReportsEncoder encoder, int shardCount) {
+        encoder.startTimestamp(startTimestamp);
         SubscribeReportsEncoder.CursorsEncoder cursors = encoder.cursorsCount(shardCount);
         for (int shard = 0; shard < shardCount; shard++) {
             if (isStarted(shard)) {

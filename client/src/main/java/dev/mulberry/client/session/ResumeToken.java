@@ -3,6 +3,7 @@ package dev.mulberry.client.session;
 import dev.mulberry.client.model.Cursor;
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.protocol.Protocol;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -20,12 +21,13 @@ public final class ResumeToken {
     /** The coverage of a token that no session has produced, and that therefore suits any. */
     private static final long UNBOUND = 0;
 
-    /** Starts each shard's stream just after the logon; see {@code Session.getStreamStart}. */
-    public static final ResumeToken PRESENT = new ResumeToken(UNBOUND, 0, new long[Cursors.POSITION_COUNT], List.of());
+    /** Starts each shard's stream at the first logon, also if the shard is down then. */
+    public static final ResumeToken PRESENT =
+            new ResumeToken(UNBOUND, 0, Protocol.NO_TIMESTAMP, new long[Cursors.POSITION_COUNT], List.of());
 
     /** Replays the account's whole history first. */
     public static final ResumeToken BEGINNING =
-            new ResumeToken(UNBOUND, -1L, new long[Cursors.POSITION_COUNT], List.of());
+            new ResumeToken(UNBOUND, -1L, Protocol.NO_TIMESTAMP, new long[Cursors.POSITION_COUNT], List.of());
 
     private static final String VERSION_1_PREFIX = "v1.";
     /** Version 2 appends the incomplete events. A token without any keeps version 1, which earlier libraries read. */
@@ -37,12 +39,22 @@ public final class ResumeToken {
     /** Appended, with the covered shards in hexadecimal, to the token of a session that has a {@link LeaderRoute}. */
     private static final String COVERAGE_SEPARATOR = ":";
 
+    /** Appended last, with the time of the first logon in hexadecimal, while a stream has yet to start. */
+    private static final String START_SEPARATOR = "@";
+
     private final long coveredShardMask;
     private final long startedShardMask;
+    private final long startTimestamp;
     private final long[] positions;
     private final List<EventId> incompleteEvents;
 
-    ResumeToken(long coveredShardMask, long startedShardMask, long[] positions, List<EventId> incompleteEvents) {
+    ResumeToken(
+            long coveredShardMask,
+            long startedShardMask,
+            long startTimestamp,
+            long[] positions,
+            List<EventId> incompleteEvents) {
+        this.startTimestamp = startTimestamp;
         this.coveredShardMask = coveredShardMask;
         this.startedShardMask = startedShardMask;
         this.positions = positions.clone();
@@ -56,7 +68,9 @@ public final class ResumeToken {
             throw new IllegalArgumentException(
                     "resume token starts with neither '" + VERSION_1_PREFIX + "' nor '" + VERSION_2_PREFIX + "'");
         }
-        String[] parts = text.substring(VERSION_1_PREFIX.length()).strip().split(COVERAGE_SEPARATOR, 2);
+        String[] sections = text.substring(VERSION_1_PREFIX.length()).strip().split(START_SEPARATOR, 2);
+        long startTimestamp = sections.length == 1 ? Protocol.NO_TIMESTAMP : Long.parseUnsignedLong(sections[1], 16);
+        String[] parts = sections[0].split(COVERAGE_SEPARATOR, 2);
         ByteBuffer bytes = ByteBuffer.wrap(Base64.getUrlDecoder().decode(parts[0]));
         int expectedBytes = ENCODED_BYTES + (hasIncompleteEvents ? 1 : 0);
         int eventCount = hasIncompleteEvents && bytes.remaining() >= expectedBytes
@@ -76,7 +90,7 @@ public final class ResumeToken {
             incompleteEvents.add(new EventId(bytes.get(), bytes.get(), bytes.getLong()));
         }
         long coveredShardMask = parts.length == 1 ? ALL_SHARDS : Long.parseUnsignedLong(parts[1], 16);
-        return new ResumeToken(coveredShardMask, startedShardMask, positions, incompleteEvents);
+        return new ResumeToken(coveredShardMask, startedShardMask, startTimestamp, positions, incompleteEvents);
     }
 
     /** Returns one bit for each shard whose stream had started when this token was taken. */
@@ -93,10 +107,11 @@ public final class ResumeToken {
 
     /**
      * Returns a token that replays the whole history of each shard whose stream had not started when this one was taken.
-     * Use it if requests were sent after the token was stored: such a shard would otherwise start at the present.
+     * Use it if the token precedes the first logon, and requests were sent after it was stored.
      */
     public ResumeToken withUnstartedShardsReplayed() {
-        return new ResumeToken(coveredShardMask, BEGINNING.startedShardMask, positions, incompleteEvents);
+        return new ResumeToken(
+                coveredShardMask, BEGINNING.startedShardMask, Protocol.NO_TIMESTAMP, positions, incompleteEvents);
     }
 
     /**
@@ -135,7 +150,7 @@ public final class ResumeToken {
     }
 
     Cursors createCursors() {
-        return new Cursors(startedShardMask, positions.clone(), incompleteEvents);
+        return new Cursors(startedShardMask, startTimestamp, positions.clone(), incompleteEvents);
     }
 
     @Override
@@ -154,6 +169,7 @@ public final class ResumeToken {
                 + Base64.getUrlEncoder().encodeToString(bytes.array())
                 + (coveredShardMask == ALL_SHARDS || coveredShardMask == UNBOUND
                         ? ""
-                        : COVERAGE_SEPARATOR + Long.toHexString(coveredShardMask));
+                        : COVERAGE_SEPARATOR + Long.toHexString(coveredShardMask))
+                + (startTimestamp == Protocol.NO_TIMESTAMP ? "" : START_SEPARATOR + Long.toHexString(startTimestamp));
     }
 }

@@ -68,7 +68,7 @@ public final class SessionCore {
     private final SiteReachability siteReachability = new SiteReachability();
     private final ReportWindow window;
     private final ReferenceClock referenceClock = new ReferenceClock();
-    private final StreamStart streamStart = new StreamStart();
+    private final StreamStart streamStart = new StreamStart(referenceClock);
     private final long connectDeadlineNanos;
 
     private final @Nullable Object[] prefetchedObjects = new Object[Prefetcher.CAPACITY];
@@ -381,6 +381,9 @@ public final class SessionCore {
             window.startLink(link);
             FrameWriter writer = link.getWriter();
             boolean subscribes = newLogon.role() != AccountRole.OPERATOR || options.isDropCopy();
+            long venueShardMask = -1L >>> (Long.SIZE - newLogon.shardCount());
+            streamStart.beginSubscription(
+                    subscribes ? getShardMask() & venueShardMask : 0, cursors, nanoClock.getAsLong());
             if (route != null) {
                 writer.endFrame(writer.beginFrame(new SelectShardsEncoder()).shardMask(route.shardMask()));
             }
@@ -392,8 +395,6 @@ public final class SessionCore {
                 cursors.encodeSubscription(subscription, newLogon.shardCount());
                 writer.endFrame(subscription);
             }
-            long venueShardMask = -1L >>> (Long.SIZE - newLogon.shardCount());
-            streamStart.onSubscribed(subscribes ? getShardMask() & venueShardMask : 0, nanoClock.getAsLong());
             requests.onConnected(writer, newLogon.getSite(), subscribes, link.getLogonNanos());
             queries.resendQueries(writer);
             listener.onConnected(newLogon);

@@ -1,12 +1,13 @@
 package dev.mulberry.client.session;
 
 import dev.mulberry.client.model.MulberryException;
+import dev.mulberry.protocol.Protocol;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Tells when every report stream of a session has a start. A stream that starts at the present gets it from its shard's leader,
- * after the logon, and the session never receives the reports before it.
+ * Tells when every report stream of a session has a start, which a stream without a cursor gets from its shard's leader.
+ * Until then the cursors hold the time of the first subscription, from which a late stream is replayed.
  */
 public final class StreamStart {
     /** A shard without a leader must not keep a new session from the other shards. */
@@ -14,11 +15,14 @@ public final class StreamStart {
 
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
     private final CompletableFuture<Void> completionOrTimeout = new CompletableFuture<>();
+    private final ReferenceClock referenceClock;
     private boolean waiting;
     private long awaitedShardMask;
     private long deadlineNanos = Long.MAX_VALUE;
 
-    StreamStart() {}
+    StreamStart(ReferenceClock referenceClock) {
+        this.referenceClock = referenceClock;
+    }
 
     public CompletableFuture<Void> getCompletion() {
         return completion;
@@ -29,10 +33,11 @@ public final class StreamStart {
         return completionOrTimeout;
     }
 
-    void onSubscribed(long shardMask, long nowNanos) {
+    void beginSubscription(long shardMask, Cursors cursors, long nowNanos) {
         waiting = true;
         awaitedShardMask = shardMask;
         deadlineNanos = Math.min(deadlineNanos, nowNanos + TIMEOUT_NANOS);
+        updateStartTimestamp(cursors);
     }
 
     /** Completes the futures that are due, and returns the next deadline. */
@@ -40,6 +45,7 @@ public final class StreamStart {
         if (!waiting) {
             return Long.MAX_VALUE;
         }
+        updateStartTimestamp(cursors);
         if (cursors.areAllStarted(awaitedShardMask)) {
             waiting = false;
             completion.complete(null);
@@ -48,6 +54,15 @@ public final class StreamStart {
         }
         completionOrTimeout.complete(null);
         return Long.MAX_VALUE;
+    }
+
+    /** A node that has just started may learn reference time only after the logon. */
+    private void updateStartTimestamp(Cursors cursors) {
+        if (cursors.areAllStarted(awaitedShardMask)) {
+            cursors.setStartTimestamp(Protocol.NO_TIMESTAMP);
+        } else if (cursors.getStartTimestamp() == Protocol.NO_TIMESTAMP) {
+            cursors.setStartTimestamp(referenceClock.getTimestampAt(deadlineNanos - TIMEOUT_NANOS));
+        }
     }
 
     void onSessionClosed(MulberryException cause) {

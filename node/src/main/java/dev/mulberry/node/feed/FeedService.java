@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -248,6 +249,10 @@ public final class FeedService implements ShardService {
 
     private void startReplay(Subscription subscription, ReplayRequestDecoder request) {
         long replayId = request.replayId();
+        if (request.startTimestamp() > 0) {
+            findStreamStart(subscription, replayId, request);
+            return;
+        }
         Cursor after = history.getEnd();
         AccountFilter accounts = new AccountFilter();
         AccountFilter laggingAccounts = new AccountFilter();
@@ -272,6 +277,30 @@ public final class FeedService implements ShardService {
                 // The other accounts may have had events since the request.
                 readReplayPage(subscription, replayId, after, accounts, accounts);
                 shard.requestPoll();
+            }
+        });
+    }
+
+    private void findStreamStart(Subscription subscription, long replayId, ReplayRequestDecoder request) {
+        long startTimestamp = request.startTimestamp();
+        request.sbeSkip();
+        Consumer<MergedPage> pageSender = page -> {
+            if (subscription.isOpen()) {
+                subscription.addReplayPage(replayId, page, false);
+            }
+            shard.requestPoll();
+        };
+        Consumer<Reason> failureSender =
+                reason -> pageSender.accept(new MergedPage(reason, List.of(), history.getStart(), false));
+        CutSearch search = new CutSearch(history, cut -> pageSender.accept(MergedPage.createEmpty(cut)), failureSender);
+        long retentionNanos =
+                shard.getNodeContext().getSettings().historyRetention().toNanos();
+        boolean precedesRetention = startTimestamp < shard.getEngine().getFrontier() - retentionNanos;
+        search.findArchivedTimestamp(archivedTimestamp -> {
+            if (precedesRetention && startTimestamp < archivedTimestamp) {
+                failureSender.accept(Reason.HISTORY_EXPIRED);
+            } else {
+                search.findAtTimestamp(startTimestamp);
             }
         });
     }

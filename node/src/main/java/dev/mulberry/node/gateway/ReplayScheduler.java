@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -23,6 +24,9 @@ final class ReplayScheduler {
     private static final long SHORT_LAG_EVENT_COUNT = 1 << 16;
 
     private static final int STARTING_GROUP = -1;
+
+    /** Streams whose start timestamps fall into one such interval start together, at the earliest. */
+    private static final long START_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final ArrayDeque<ReportStream> waitingStreams = new ArrayDeque<>();
     private final Long2ObjectHashMap<List<ReportStream>> groupsByReplayId = new Long2ObjectHashMap<>();
@@ -76,6 +80,8 @@ final class ReplayScheduler {
         List<ReportStream> group = new ArrayList<>();
         for (int remainingCount = waitingStreams.size(); remainingCount > 0; remainingCount--) {
             ReportStream stream = waitingStreams.remove();
+            stream.startsAtTimestamp =
+                    stream.state == ReportStream.State.STARTING && !stream.session.mayStartAtPresent();
             if (stream.session.acceptsReports()
                     && group.size() < MAX_GROUP_SIZE
                     && (group.isEmpty() || getGroupKey(stream) == getGroupKey(group.getFirst()))) {
@@ -89,16 +95,27 @@ final class ReplayScheduler {
 
     /** Returns the stream's lag on a logarithmic scale. Streams without any, which only lost their leader, are a group of their own. */
     private long getGroupKey(ReportStream stream) {
+        if (stream.startsAtTimestamp) {
+            return STARTING_GROUP - 1 - stream.session.getStartTimestamp() / START_INTERVAL_NANOS;
+        }
         long lagEventCount = Math.max(0, feedCursor.countEvents() - stream.delivered.countEvents());
         return stream.state == ReportStream.State.STARTING
                 ? STARTING_GROUP
                 : Long.signum(lagEventCount) + Long.highestOneBit(lagEventCount / SHORT_LAG_EVENT_COUNT);
     }
 
+    private static long findEarliestStart(List<ReportStream> group) {
+        return group.stream()
+                .mapToLong(stream -> stream.session.getStartTimestamp())
+                .min()
+                .orElseThrow();
+    }
+
     private void writeRequest(BatchWriter batch, long replayId, List<ReportStream> group) {
         ReplayRequestEncoder request = batch.beginMessage(new ReplayRequestEncoder())
                 .replayId(replayId)
-                .fromPresent(BatchWriter.encodeFlag(group.getFirst().state == ReportStream.State.STARTING));
+                .fromPresent(BatchWriter.encodeFlag(group.getFirst().state == ReportStream.State.STARTING))
+                .startTimestamp(group.getFirst().startsAtTimestamp ? findEarliestStart(group) : 0);
         ReplayRequestEncoder.StreamsEncoder streams = request.streamsCount(group.size());
         for (ReportStream stream : group) {
             Cursor after = stream.delivered;

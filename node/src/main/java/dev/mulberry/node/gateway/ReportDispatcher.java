@@ -119,7 +119,7 @@ final class ReportDispatcher {
             dispatchEvent(item.origin(), item.position(), recipients);
         }
         for (ReportStream stream : group) {
-            if (failure == Reason.NONE) {
+            if (failure == Reason.NONE && !isLateStart(stream)) {
                 completePage(stream, next, live);
             } else if (failure == Reason.HISTORY_EXPIRED && !stream.delivered.covers(next)) {
                 stream.session.logOut(
@@ -150,10 +150,18 @@ final class ReportDispatcher {
         return subscribers.getSessions(accountId);
     }
 
+    /** Returns whether the leader has named the present too late. The stream then asks again, for its start timestamp. */
+    private static boolean isLateStart(ReportStream stream) {
+        return stream.state == ReportStream.State.STARTING
+                && !stream.startsAtTimestamp
+                && !stream.session.mayStartAtPresent();
+    }
+
     private void completePage(ReportStream stream, Cursor next, boolean live) {
         stream.delivered.advanceTo(next);
         if (stream.state == ReportStream.State.STARTING) {
             sendPosition(stream);
+            stream.state = ReportStream.State.REPLAYING;
         }
         if (live) {
             stream.state = ReportStream.State.LIVE;

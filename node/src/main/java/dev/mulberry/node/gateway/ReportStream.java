@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** One session's progress through one shard's events. A loop holds one per session and shard, so it is plain data. */
 final class ReportStream {
     enum State {
-        /** The stream starts at the present, which the leader has yet to name. {@link #delivered} has no meaning. */
+        /** The leader has yet to name the start of the stream. {@link #delivered} has no meaning. */
         STARTING,
         /** The stream waits for replay pages and ignores live events. */
         REPLAYING,
@@ -22,6 +22,8 @@ final class ReportStream {
     final Cursor delivered = new Cursor();
 
     State state = State.STARTING;
+    /** Whether a starting stream is too late to start at the present, and asks for the session's start timestamp. */
+    boolean startsAtTimestamp;
     /** The newest position of this site's log that the session was told is confirmed. */
     long confirmedPosition;
     /** {@link Cursor#countEvents} of the last cursor that the session was sent. */

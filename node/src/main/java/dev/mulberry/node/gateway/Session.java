@@ -1,5 +1,6 @@
 package dev.mulberry.node.gateway;
 
+import dev.mulberry.clock.HybridTimestamp;
 import dev.mulberry.node.feed.ReportWriter;
 import dev.mulberry.node.reference.Account;
 import dev.mulberry.node.reference.ReferenceData;
@@ -44,6 +45,9 @@ final class Session {
     private static final long LOGON_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final int MAX_SILENT_INTERVAL_COUNT = 3;
 
+    /** Well below the 2 s after which the client library's {@code connect} completes without a stream. */
+    private static final long MAX_PRESENT_START_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private record Cutoff(int shardId, int origin, long lastPosition) {}
 
     private final Set<Cutoff> sentCutoffs = new HashSet<>();
@@ -85,6 +89,8 @@ final class Session {
     private int disconnectTimeoutMillis;
     private int pendingCommandCount;
     private long positionsDeadlineNanos = Loop.NO_DEADLINE;
+    private long startTimestamp;
+    private long presentStartDeadlineNanos;
 
     Session(GatewayContext context, ClientConnection connection) {
         this.context = context;
@@ -193,6 +199,29 @@ final class Session {
         disconnectTimeoutMillis = newDisconnectTimeoutMillis;
         streams = new ReportStream[shardCount];
         Arrays.setAll(streams, _ -> new ReportStream(this));
+    }
+
+    /** @param timestamp when the client first subscribed, or {@link Protocol#NO_TIMESTAMP} for now */
+    void setStartTimestamp(long timestamp) {
+        long referenceNanos = context.getNode().getClockGuard().readReferenceNanos();
+        boolean hasReference = referenceNanos != HybridTimestamp.UNSTAMPED;
+        long ageNanos = 0;
+        if (timestamp > Protocol.NO_TIMESTAMP) {
+            startTimestamp = timestamp;
+            ageNanos = hasReference ? Math.max(0, referenceNanos - timestamp) : MAX_PRESENT_START_DELAY_NANOS;
+        } else {
+            startTimestamp = hasReference ? referenceNanos : context.getWallNanos();
+        }
+        presentStartDeadlineNanos = context.getNowNanos() + MAX_PRESENT_START_DELAY_NANOS - ageNanos;
+    }
+
+    long getStartTimestamp() {
+        return startTimestamp;
+    }
+
+    /** Returns false once a stream that started at the present could miss reports that the client expects. */
+    boolean mayStartAtPresent() {
+        return context.getNowNanos() < presentStartDeadlineNanos;
     }
 
     void selectShards(long newShardMask) {

@@ -231,6 +231,7 @@ final class SessionRegistry {
             checkEntry(entry.shard(), entry.origin(), entry.position() < 0);
             unconfirmedByShard[entry.shard()].set(entry.origin(), entry.position());
         }
+        session.setStartTimestamp(request.startTimestamp());
         session.createStreams(channels.size(), accountId, request.cancelOnDisconnectMillis());
         context.addSubscribedSession(session);
         context.spendRows((long) WorkBudget.ROWS_PER_STEP * channels.size());
