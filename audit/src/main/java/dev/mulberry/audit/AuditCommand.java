@@ -6,6 +6,7 @@ import dev.mulberry.audit.recorder.RetentionRecorder;
 import dev.mulberry.client.Session;
 import dev.mulberry.client.model.AccountDefinition;
 import dev.mulberry.protocol.Protocol;
+import dev.mulberry.server.JavaCommand;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.testbed.cluster.LocalCluster;
 import dev.mulberry.testbed.cluster.LocalClusterOptions;
@@ -31,7 +32,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The entry point of {@code audit/run}. */
 @Command(
@@ -88,7 +91,7 @@ public final class AuditCommand implements Callable<Integer> {
             split = ",",
             paramLabel = "NAME",
             description =
-                    "Also audit these: limits, disconnects, fix, retention, stalls, export, instruments, placement.")
+                    "Also audit these: limits, disconnects, fix, retention, stalls, export, instruments, placement, closes.")
     private Set<Feature> features = new HashSet<>();
 
     @Option(
@@ -97,6 +100,15 @@ public final class AuditCommand implements Callable<Integer> {
             description =
                     "Start on the release that is unpacked here, and upgrade site by site instead of the node and clock faults.")
     private @Nullable Path previousRelease;
+
+    @Option(
+            names = "--client-from",
+            paramLabel = "DIR",
+            description = "Trade with the client library and the FIX gateway of the release that is unpacked here.")
+    private @Nullable Path clientRelease;
+
+    @Spec
+    private CommandSpec spec = CommandSpec.create();
 
     @Option(names = "--replicas", description = "Replicas per shard, and nodes per site, of the local cluster: 3 or 5.")
     private int replicaCount = 3;
@@ -119,13 +131,24 @@ public final class AuditCommand implements Callable<Integer> {
     boolean helpRequested;
 
     public static void main(String[] arguments) {
-        System.exit(new CommandLine(new AuditCommand())
+        System.exit(runCommand(arguments));
+    }
+
+    /** Returns the exit status. */
+    public static int runCommand(String[] arguments) {
+        return new CommandLine(new AuditCommand())
                 .setCaseInsensitiveEnumValuesAllowed(true)
-                .execute(arguments));
+                .execute(arguments);
     }
 
     @Override
-    public Integer call() throws IOException, InterruptedException, ExecutionException {
+    public Integer call() throws IOException, InterruptedException, ExecutionException, ReflectiveOperationException {
+        if (clientRelease != null && !PreviousClientLoader.isActive()) {
+            return runWithClient(clientRelease);
+        }
+        LOG.info(
+                "Using the client library in {}",
+                Session.class.getProtectionDomain().getCodeSource().getLocation());
         if (requestsPerSecond < 1 || durationSeconds < 1 || accountCount < 2) {
             throw new CommandLine.ParameterException(
                     new CommandLine(this), "--rate and --seconds must be at least 1, and --accounts at least 2");
@@ -147,6 +170,21 @@ public final class AuditCommand implements Callable<Integer> {
         }
         System.out.println((passed ? "PASSED" : "FAILED") + " with --seed " + seed);
         return passed ? 0 : 1;
+    }
+
+    private int runWithClient(Path release) throws IOException, ReflectiveOperationException {
+        ClassLoader loader = new PreviousClientLoader(release);
+        Thread.currentThread().setContextClassLoader(loader);
+        Object arguments = spec.commandLine().getParseResult().originalArgs().toArray(String[]::new);
+        return (int) loader.loadClass(AuditCommand.class.getName())
+                .getMethod("runCommand", String[].class)
+                .invoke(null, arguments);
+    }
+
+    private static String getClassPath(@Nullable Path release) {
+        return release == null
+                ? JavaCommand.getCurrentClassPath()
+                : release.resolve("lib").resolve("*").toString();
     }
 
     private boolean auditRunningCluster(Path file, Path directory)
@@ -176,11 +214,7 @@ public final class AuditCommand implements Callable<Integer> {
                 if (schedule != null) {
                     faults.applySchedule(schedule);
                 } else if (previousRelease != null) {
-                    faults.restartSites(
-                            run.getRecorder().getOperatorSession(0),
-                            seed,
-                            faultDuration,
-                            run.getRecorder().getIncidents().siteUpgrades());
+                    faults.runUpgrade(new SiteUpgrader(cluster, run.getRecorder()), seed, faultDuration);
                 } else if (features.contains(Feature.PLACEMENT)) {
                     Maintenance maintenance = new Maintenance(cluster, run::checkPlacementStep);
                     faults.runMaintenance(maintenance, seed, faultDuration);
@@ -206,9 +240,7 @@ public final class AuditCommand implements Callable<Integer> {
             // History is archived after a snapshot, and the smallest log makes those frequent.
             options.nodeSetting("history_retention_hours", "1").nodeSetting("log_mib", "64");
         }
-        if (previousRelease != null) {
-            options.initialClassPath(previousRelease.resolve("lib").resolve("*").toString());
-        }
+        options.initialClassPath(getClassPath(previousRelease));
         nodeSettings.forEach(options::nodeSetting);
         return options.build();
     }
@@ -249,7 +281,7 @@ public final class AuditCommand implements Callable<Integer> {
         Duration duration = Duration.ofSeconds(durationSeconds);
         AccountDefinition trader = run.getRecorder().connectAccounts(accountCount);
         if (features.contains(Feature.FIX)) {
-            run.startFixLoad(fixSite, directory, trader, duration);
+            run.startFixLoad(fixSite, directory, getClassPath(clientRelease), trader, duration);
         }
         if (features.contains(Feature.LIMITS)) {
             run.getRecorder().startLimitedTrader(duration);
@@ -266,6 +298,9 @@ public final class AuditCommand implements Callable<Integer> {
         }
         if (features.contains(Feature.EXPORT)) {
             run.startExports(directory, duration);
+        }
+        if (features.contains(Feature.CLOSES)) {
+            run.getRecorder().startCloseCycle(duration);
         }
         run.startLoad(requestsPerSecond, duration);
     }

@@ -62,9 +62,10 @@ final class AuditRun implements AutoCloseable {
         return recorder;
     }
 
-    void startFixLoad(int site, Path directory, AccountDefinition copiedAccount, Duration duration)
+    void startFixLoad(
+            int site, Path directory, String gatewayClassPath, AccountDefinition copiedAccount, Duration duration)
             throws IOException, InterruptedException {
-        fix = new FixRecorder(cluster, site, directory, copiedAccount, seed);
+        fix = new FixRecorder(cluster, site, directory, gatewayClassPath, copiedAccount, seed);
         fix.startLoad(duration);
     }
 

@@ -1,12 +1,7 @@
 package dev.mulberry.audit;
 
 import dev.mulberry.audit.record.Incidents.Isolation;
-import dev.mulberry.audit.record.Incidents.SiteUpgrade;
 import dev.mulberry.audit.record.Observation;
-import dev.mulberry.client.Session;
-import dev.mulberry.engine.EntryWriter;
-import dev.mulberry.node.control.ClusterStatus;
-import dev.mulberry.node.control.ControlJson;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.server.config.NodeAddresses;
 import dev.mulberry.server.config.NodeConfiguration;
@@ -40,7 +35,6 @@ import org.slf4j.LoggerFactory;
 final class FaultInjector {
     private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
-    private static final Duration RULES_POLL_INTERVAL = Duration.ofMillis(250);
     private static final List<Long> CLOCK_OFFSETS_MILLIS = List.of(2000L, 2000L, -2000L, 800L, -800L, 3_600_000L);
     private static final List<Kind> STOP_KINDS = List.of(Kind.KILL, Kind.REBOOT);
     private static final List<String> LINKS = List.of("a-b", "a-c", "b-c", "a>b", "b>c", "c>a");
@@ -75,30 +69,21 @@ final class FaultInjector {
         repeatSteps(steps, seed, duration);
     }
 
-    /**
-     * Restarts one whole site after another, as an upgrade does, with link faults before, during and after that. The upgrade ends
-     * when every node reports the newest rules version. Adds each restart to {@code siteUpgrades}.
-     */
-    void restartSites(Session operator, long seed, Duration duration, List<SiteUpgrade> siteUpgrades)
+    /** Spreads the upgrade over {@code duration}, with link faults before, during and after it. */
+    void runUpgrade(SiteUpgrader upgrader, long seed, Duration duration)
             throws InterruptedException, ExecutionException {
-        Duration interval = duration.dividedBy(Protocol.MAX_SITE_COUNT + 1);
+        Duration interval = duration.dividedBy(2L * Protocol.MAX_SITE_COUNT);
         RandomGenerator random = new SplittableRandom(seed);
         try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
-            Future<?> restarts = executor.submit(() -> {
-                for (int site = 0; site < Protocol.MAX_SITE_COUNT; site++) {
-                    Thread.sleep(interval);
-                    listNodes(site).forEach(node -> applyFault(Kind.KILL, node));
-                    siteUpgrades.add(new SiteUpgrade(site, Observation.readWallNanos()));
-                    startNodes(listNodes(site));
-                }
-                waitForNewestRules(operator);
-                return null;
+            Future<?> upgrade = executor.submit(() -> {
+                upgrader.upgradeSites(interval);
+                return upgrader;
             });
             executor.shutdown();
             while (!executor.awaitTermination(random.nextLong(100, 10_000), TimeUnit.MILLISECONDS)) {
                 injectLinkFault(random);
             }
-            restarts.get();
+            upgrade.get();
         }
         repeatSteps(List.of(this::injectLinkFault), seed, interval);
     }
@@ -232,27 +217,6 @@ final class FaultInjector {
             }
             LOG.info("{} is ready", node);
         }
-    }
-
-    private void waitForNewestRules(Session operator) throws InterruptedException {
-        long startNanos = System.nanoTime();
-        while (!operator.runOperatorCommand("status")
-                .handle((json, _) -> json != null && hasNewestRules(json))
-                .join()) {
-            if (System.nanoTime() - startNanos > RECOVERY_TIMEOUT.toNanos()) {
-                throw new IllegalStateException("not every node has rules_version " + EntryWriter.MAX_RULES_VERSION
-                        + " after " + RECOVERY_TIMEOUT);
-            }
-            Thread.sleep(RULES_POLL_INTERVAL);
-        }
-    }
-
-    private static boolean hasNewestRules(String statusJson) {
-        ClusterStatus status = ControlJson.decodeValue(statusJson, ClusterStatus.class);
-        return status.unreachableNodes().isEmpty()
-                && status.nodes().stream()
-                        .allMatch(node -> node.sections().get("rules_version") instanceof Number version
-                                && version.intValue() == EntryWriter.MAX_RULES_VERSION);
     }
 
     private void injectLinkFault(RandomGenerator random) throws InterruptedException {

@@ -9,5 +9,6 @@ enum Feature {
     STALLS,
     EXPORT,
     INSTRUMENTS,
-    PLACEMENT
+    PLACEMENT,
+    CLOSES
 }

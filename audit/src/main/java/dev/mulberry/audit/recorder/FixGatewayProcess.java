@@ -22,13 +22,15 @@ import org.jspecify.annotations.Nullable;
 final class FixGatewayProcess implements AutoCloseable {
     private final ClusterConfiguration cluster;
     private final Path directory;
+    private final String classPath;
     private final SSLSocketFactory socketFactory;
     private volatile @Nullable Process process;
     private int port;
 
-    FixGatewayProcess(ClusterConfiguration cluster, Path directory) throws IOException {
+    FixGatewayProcess(ClusterConfiguration cluster, Path directory, String classPath) throws IOException {
         this.cluster = cluster;
         this.directory = directory;
+        this.classPath = classPath;
         socketFactory = ((JdkSslContext) SslContextBuilder.forClient()
                         .sslProvider(SslProvider.JDK)
                         .trustManager(cluster.getAuthorityCertificateFile().toFile())
@@ -52,7 +54,7 @@ final class FixGatewayProcess implements AutoCloseable {
                 "--data-directory=" + directory.resolve("fix"));
         Path logFile = directory.resolve("fix.log");
         Process started = new ProcessBuilder(
-                        JavaCommand.buildCommand(List.of("-Xmx1g"), MulberryCommand.class, arguments))
+                        JavaCommand.buildCommand(List.of("-Xmx1g"), classPath, MulberryCommand.class, arguments))
                 .redirectError(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
                 .start();
         process = started;

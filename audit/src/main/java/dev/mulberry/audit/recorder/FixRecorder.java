@@ -40,7 +40,12 @@ public final class FixRecorder implements AutoCloseable {
 
     /** Starts a gateway for {@code site}, with its files in {@code directory}. The dealer and {@code copiedAccount} get drop copies. */
     public FixRecorder(
-            ClusterConfiguration cluster, int site, Path directory, AccountDefinition copiedAccount, long seed)
+            ClusterConfiguration cluster,
+            int site,
+            Path directory,
+            String gatewayClassPath,
+            AccountDefinition copiedAccount,
+            long seed)
             throws IOException {
         this.site = site;
         random = new SplittableRandom(seed);
@@ -56,7 +61,7 @@ public final class FixRecorder implements AutoCloseable {
                 dropCopies.add(new FixInitiator(account, queryAccountId(client, cluster, account), "DROPCOPY"));
             }
         }
-        gateway = new FixGatewayProcess(cluster, directory);
+        gateway = new FixGatewayProcess(cluster, directory, gatewayClassPath);
         gateway.restartAtSite(site);
     }
 

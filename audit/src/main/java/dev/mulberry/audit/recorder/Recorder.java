@@ -78,6 +78,7 @@ public final class Recorder implements AutoCloseable {
     private final Incidents incidents = new Incidents();
     private final HistoryReader historyReader;
     private @Nullable Future<Instrument> haltTask;
+    private Future<?> closeTask = CompletableFuture.completedFuture(null);
     private Future<Map<Integer, List<SessionLog>>> disconnectTask = CompletableFuture.completedFuture(Map.of());
 
     public Recorder(ClusterConfiguration cluster, long seed) throws IOException {
@@ -223,6 +224,14 @@ public final class Recorder implements AutoCloseable {
         }
     }
 
+    public void startCloseCycle(Duration duration) {
+        CloseCycle cycle = new CloseCycle(operatorsBySite, random.split());
+        closeTask = executor.submit(() -> {
+            cycle.runCycles(duration);
+            return cycle;
+        });
+    }
+
     public void startDisconnectCycle(Duration duration) {
         DisconnectCycle cycle = new DisconnectCycle(operatorClient, cluster, listInstruments(0), random.split());
         disconnectTask = executor.submit(() -> cycle.runCycles(dealerOptions, duration));
@@ -232,6 +241,7 @@ public final class Recorder implements AutoCloseable {
     public void finishLoad(List<Integer> liveSites) throws InterruptedException, ExecutionException {
         Instrument haltedInstrument = Objects.requireNonNull(haltTask).get();
         disconnectTask.get();
+        closeTask.get();
         waitUntil("sessions are idle", this::areSessionsIdle);
         for (int site : liveSites) {
             new Administration(getOperatorSession(site))

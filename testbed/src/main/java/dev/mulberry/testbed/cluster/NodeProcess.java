@@ -45,6 +45,7 @@ final class NodeProcess {
     private final Path savedDirectory;
     private long clockOffsetMillis;
     private String nextClassPath;
+    private @Nullable String lastClassPath;
     private @Nullable Process pauseProcess;
 
     /** Whether the data directory is a saved copy that may not have caught up. */
@@ -96,7 +97,9 @@ final class NodeProcess {
                 node.getName(),
                 Long.toString(clockOffsetMillis),
                 Boolean.toString(bootstrap));
+        // The caller attests an upgraded node, as an operator does.
         boolean mayAttest = !bootstrap
+                && (lastClassPath == null || lastClassPath.equals(nextClassPath))
                 && !isDiskRestored
                 && !LocalClusterFile.getRuntimeDirectory(cluster, node).hasRecord(cluster, node);
         // A node that restarts under load starts and warms up on its own CPUs, not on those of the others' log writers.
@@ -108,6 +111,7 @@ final class NodeProcess {
                     .redirectErrorStream(true)
                     .redirectOutput(Redirect.appendTo(logFile.toFile()))
                     .start();
+            lastClassPath = nextClassPath;
             nextClassPath = JavaCommand.getCurrentClassPath();
         } finally {
             CpuAffinity.restrictCurrentThread(previousCpus);
