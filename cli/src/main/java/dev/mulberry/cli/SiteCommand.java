@@ -7,7 +7,6 @@ import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shipping.SiteLinkStatus;
 import dev.mulberry.node.shipping.SiteLinkStatus.Condition;
 import java.time.Duration;
-import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
 import picocli.CommandLine.Command;
@@ -98,11 +97,6 @@ final class SiteCommand {
             if (!force && report.isHealthy(getTarget())) {
                 throw new IllegalStateException("site " + NodeId.formatSiteName(getTarget())
                         + " is healthy, and retiring cannot be undone. Stop its nodes first, or give --force");
-            }
-            List<String> olderSurvivors = report.listOlderSurvivors(getTarget());
-            if (!olderSurvivors.isEmpty()) {
-                throw new IllegalStateException("upgrade site " + String.join(" and site ", olderSurvivors)
-                        + " first: an older release can sell the retired site's quantity twice. Nothing changed");
             }
             int incarnation = sendOrder(session, "site.retire");
             printTable(waitForShards(session, link -> link.cutoffIndexes().size() > incarnation)

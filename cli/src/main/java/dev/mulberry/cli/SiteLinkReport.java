@@ -2,7 +2,6 @@ package dev.mulberry.cli;
 
 import dev.mulberry.node.control.ClusterStatus;
 import dev.mulberry.node.control.ControlJson;
-import dev.mulberry.node.reference.ProvisionalRetirements;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shipping.SiteLinkStatus;
 import dev.mulberry.node.shipping.SiteLinkStatus.Condition;
@@ -16,19 +15,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/**
- * The link statuses of all shard leaders that answered a {@code status} command.
- *
- * @param olderSites the sites with a node whose release can oversell in a retirement
- */
-record SiteLinkReport(
-        int shardCount, List<ClusterStatus.SiteRow> sites, List<SiteLinkStatus> links, Set<Integer> olderSites) {
+/** The link statuses of all shard leaders that answered a {@code status} command. */
+record SiteLinkReport(int shardCount, List<ClusterStatus.SiteRow> sites, List<SiteLinkStatus> links) {
     private record StatusJson(int shardCount, List<ClusterStatus.SiteRow> sites, List<NodeJson> nodes) {}
 
-    private record NodeJson(String node, SectionsJson sections) {}
+    private record NodeJson(SectionsJson sections) {}
 
-    /** Releases up to 0.5.0 omit {@code maxRulesVersion}. */
-    private record SectionsJson(List<SiteLinkStatus> siteLinks, int maxRulesVersion) {}
+    private record SectionsJson(List<SiteLinkStatus> siteLinks) {}
 
     static SiteLinkReport parseStatus(String statusJson) {
         StatusJson status = ControlJson.decodeValue(statusJson, StatusJson.class);
@@ -37,20 +30,7 @@ record SiteLinkReport(
                 status.sites(),
                 status.nodes().stream()
                         .flatMap(node -> node.sections().siteLinks().stream())
-                        .toList(),
-                status.nodes().stream()
-                        .filter(node -> node.sections().maxRulesVersion() < ProvisionalRetirements.FIRST_RULES_VERSION)
-                        .map(node -> NodeId.getSite(NodeId.parseName(node.node())))
-                        .collect(Collectors.toSet()));
-    }
-
-    /** Returns the names of the sites that must be upgraded before {@code target} is retired. */
-    List<String> listOlderSurvivors(int target) {
-        return olderSites.stream()
-                .filter(site -> site != target)
-                .sorted()
-                .map(NodeId::formatSiteName)
-                .toList();
+                        .toList());
     }
 
     /** Returns the number of shards for which both other sites report a link to {@code site} that meets {@code filter}. */

@@ -6,7 +6,6 @@ import dev.mulberry.node.control.ClusterStatus.SiteRow;
 import dev.mulberry.node.shipping.SiteLinkStatus;
 import dev.mulberry.node.shipping.SiteLinkStatus.Condition;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -33,18 +32,6 @@ class SiteLinkReportTest {
                 .isFalse();
     }
 
-    @Test
-    void survivorThatReportsNoMaxRulesVersionNeedsAnUpgrade() {
-        SiteLinkReport report = SiteLinkReport.parseStatus("""
-                {"shard_count": 1, "sites": [], "nodes": [
-                  {"node": "a1", "sections": {"site_links": [], "rules_version": 4, "max_rules_version": 5}},
-                  {"node": "b1", "sections": {"site_links": [], "rules_version": 4}},
-                  {"node": "c1", "sections": {"site_links": [], "rules_version": 4}}]}
-                """);
-
-        assertThat(report.listOlderSurvivors(SITE_C)).containsExactly("b");
-    }
-
     private static SiteLinkReport createReport(SiteLinkStatus... links) {
         return new SiteLinkReport(
                 1,
@@ -52,8 +39,7 @@ class SiteLinkReportTest {
                         new SiteRow("a", 0, false, true, 1),
                         new SiteRow("b", 0, false, false, 1),
                         new SiteRow("c", 0, links[0].condition() == Condition.RETIRED, false, 1)),
-                List.of(links),
-                Set.of());
+                List.of(links));
     }
 
     private static SiteLinkStatus createLink(int localSite, Condition condition, Long... cutoffIndexes) {

@@ -272,7 +272,7 @@ public final class ControlLoop implements Loop {
 
         long nowNanos = loop.getTimeSource().getMonotonicNanos();
         // The shards follow a retire order only under these rules.
-        node.raiseSiteRulesVersion(state.getMinRulesVersion(node.getSite()));
+        node.raiseSiteRulesVersion(state.getMinRulesVersion());
         boolean idle = !group.hasUnappliedChanges();
         deadlineNanos = Math.min(deadlineNanos, exchange.poll(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, writer.poll(nowNanos));

@@ -20,7 +20,6 @@ import dev.mulberry.node.control.legacy.DisableNumbers;
 import dev.mulberry.node.control.legacy.RestrictionNumbers;
 import dev.mulberry.node.reference.Account;
 import dev.mulberry.node.reference.OperatorCutoff;
-import dev.mulberry.node.reference.ProvisionalRetirements;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.reference.SecretHash;
 import dev.mulberry.node.reference.SiteState;
@@ -69,7 +68,6 @@ final class ReferenceState {
     private ReferenceData data;
     private boolean installationComplete;
     private boolean blocked;
-    private int minRulesVersion;
 
     ReferenceState(ReferenceData initialData) {
         this.data = initialData;
@@ -110,18 +108,9 @@ final class ReferenceState {
         return blocked;
     }
 
-    /**
-     * Returns the rules version that the changes prove every active site to apply. A close or disable with an id is such
-     * a proof, and so is a retire order that can no longer become void.
-     */
-    int getMinRulesVersion(int localSite) {
-        if (!withdrawalIds.isEmpty()) {
-            return OperatorWithdrawals.FIRST_RULES_VERSION;
-        }
-        boolean isProvisional = minRulesVersion > 0
-                && IntStream.range(0, data.getSiteCount())
-                        .anyMatch(target -> ProvisionalRetirements.isProvisional(data, localSite, target));
-        return isProvisional ? 0 : minRulesVersion;
+    /** Returns the rules version that a close or disable with an id proves every active site to apply, or 0. */
+    int getMinRulesVersion() {
+        return withdrawalIds.isEmpty() ? 0 : OperatorWithdrawals.FIRST_RULES_VERSION;
     }
 
     boolean isActive(int site, long installationId) {
@@ -191,10 +180,7 @@ final class ReferenceState {
                         message.decode(new CompleteInstallationDecoder()).installationId() == getOwnInstallationId();
             case CompleteCommandDecoder.TEMPLATE_ID ->
                 closes.onCommandCompleted(change.getAttribution().site());
-            case SetSiteStateDecoder.TEMPLATE_ID ->
-                advanceSiteState(
-                        message.decode(new SetSiteStateDecoder()),
-                        change.getAttribution().site());
+            case SetSiteStateDecoder.TEMPLATE_ID -> advanceSiteState(message.decode(new SetSiteStateDecoder()));
             default ->
                 throw new IllegalStateException(
                         "control change " + change.getId() + " has unknown templateId " + message.getTemplateId());
@@ -296,14 +282,11 @@ final class ReferenceState {
         };
     }
 
-    private void advanceSiteState(SetSiteStateDecoder order, int orderingSite) {
+    private void advanceSiteState(SetSiteStateDecoder order) {
         int site = order.site();
         SiteState state = new SiteState(order.incarnation(), order.retired() != 0);
         if (state.countTransitions() > data.getSiteState(site).countTransitions()) {
             data = data.withSiteState(site, state);
-        }
-        if (state.retired() && ProvisionalRetirements.isProvisional(data, orderingSite, site)) {
-            minRulesVersion = ProvisionalRetirements.FIRST_RULES_VERSION;
         }
         order.retiredInstallations().forEach(row -> retiredInstallationIds.add(row.installationId()));
         if (retiredInstallationIds.contains(getOwnInstallationId())) {

@@ -1,7 +1,6 @@
 package dev.mulberry.node.control;
 
 import dev.mulberry.node.control.NodeStatus.ReplicaRow;
-import dev.mulberry.node.reference.ProvisionalRetirements;
 import dev.mulberry.node.reference.SiteState;
 import dev.mulberry.node.runtime.NodeId;
 import java.util.ArrayList;
@@ -41,15 +40,11 @@ final class SiteDiagnosis {
                 .count();
     }
 
-    List<String> listProblems(SiteState state, int rulesVersion) {
+    List<String> listProblems(SiteState state) {
         if (state.retired() && !survey.areLogsClosed(NodeId.parseSiteName(site), state.incarnation())) {
-            return List.of("Site " + site
-                    + " is retired, but the other sites have not closed its logs. Keep its data directories: they may hold the only copy of confirmed fills."
-                    + (rulesVersion < ProvisionalRetirements.FIRST_RULES_VERSION
-                            ? " Upgrade and start every node of the other sites: the closure waits for rules version "
-                                    + ProvisionalRetirements.FIRST_RULES_VERSION
-                                    + ", and so do the older site's confirmations."
-                            : ""));
+            return List.of(
+                    "Site " + site
+                            + " is retired, but the other sites have not closed its logs. Keep its data directories: they may hold the only copy of confirmed fills.");
         }
         if (state.retired()) {
             return List.of("Site " + site + " is retired. To replace it, run `mulberry site join " + site

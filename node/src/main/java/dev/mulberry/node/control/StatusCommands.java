@@ -102,7 +102,7 @@ final class StatusCommands {
                     state.retired(),
                     site == data.getWriterSite(),
                     diagnosis.countServingShards()));
-            problems.addAll(diagnosis.listProblems(state, node.getSiteRulesVersion()));
+            problems.addAll(diagnosis.listProblems(state));
         }
         SortedMap<String, String> settings = new TreeMap<>(data.getSettings());
         settings.keySet().removeIf(key -> StartCounts.isKey(key) || RetirementProposal.isKeyOfRetiredSite(key, data));

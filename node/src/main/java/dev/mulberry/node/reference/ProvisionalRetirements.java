@@ -7,9 +7,6 @@ import dev.mulberry.protocol.Protocol;
  * the ordering site meanwhile, so nothing that they can see may depend on the order.
  */
 public final class ProvisionalRetirements {
-    /** The rules version of the first release that gives such orders or consents to them. */
-    public static final int FIRST_RULES_VERSION = 5;
-
     private static final String KEY_PREFIX = "retirement.provisional.";
 
     private ProvisionalRetirements() {}

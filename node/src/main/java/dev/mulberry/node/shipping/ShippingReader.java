@@ -49,13 +49,10 @@ final class ShippingReader {
         if (tailLength < 0) {
             return;
         }
-        // A site that has not been upgraded sends blocks that end before the fields of schema version 3.
-        if (templateId == EventBatchDecoder.TEMPLATE_ID
-                && blockLength >= EventBatchDecoder.restrictionSequenceAEncodingOffset()) {
+        if (templateId == EventBatchDecoder.TEMPLATE_ID && blockLength >= EventBatchDecoder.BLOCK_LENGTH) {
             batch.wrapAndApplyHeader(buffer, offset, header);
             readEventBatch(source, tailLength - EventBatchDecoder.eventsHeaderLength());
-        } else if (templateId == HeartbeatDecoder.TEMPLATE_ID
-                && blockLength >= HeartbeatDecoder.thirdSiteSilenceNanosEncodingOffset()) {
+        } else if (templateId == HeartbeatDecoder.TEMPLATE_ID && blockLength >= HeartbeatDecoder.BLOCK_LENGTH) {
             heartbeat.wrapAndApplyHeader(buffer, offset, header);
             handler.onHeartbeat(source, readHeartbeat());
         } else if (templateId == EarlyCancelsDecoder.TEMPLATE_ID && blockLength >= EarlyCancelsDecoder.BLOCK_LENGTH) {
@@ -131,16 +128,11 @@ final class ShippingReader {
                 heartbeat.echoDelayNanos(),
                 List.of(readView(heartbeat.siteA()), readView(heartbeat.siteB()), readView(heartbeat.siteC())),
                 heartbeat.catchUpSpeed(),
-                header.blockLength() >= HeartbeatDecoder.relayedIncarnationEncodingOffset()
-                        ? Math.clamp(heartbeat.thirdSiteSilenceNanos(), 0, EntryWriter.MAX_SILENCE_NANOS)
-                        : EntryWriter.MAX_SILENCE_NANOS,
-                header.blockLength() >= HeartbeatDecoder.thirdSiteRoundTripNanosEncodingOffset()
-                                && heartbeat.relayedIncarnation() >= 0
+                Math.clamp(heartbeat.thirdSiteSilenceNanos(), 0, EntryWriter.MAX_SILENCE_NANOS),
+                heartbeat.relayedIncarnation() >= 0
                         ? new RollbackAnswer(heartbeat.relayedIncarnation(), readView(heartbeat.relayedView()))
                         : null,
-                header.blockLength() >= HeartbeatDecoder.BLOCK_LENGTH
-                        ? Math.clamp(heartbeat.thirdSiteRoundTripNanos(), 0, SiteLink.MAX_ROUND_TRIP_NANOS)
-                        : 0);
+                Math.clamp(heartbeat.thirdSiteRoundTripNanos(), 0, SiteLink.MAX_ROUND_TRIP_NANOS));
     }
 
     private static SiteProgress readView(SiteProgressDecoder view) {

@@ -13,22 +13,25 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
-/** Messages of a site that runs release 0.5.0. They are encoded by hand, because the generated encoders write the current schema. */
+/** Messages of a site that runs release 0.6.0, encoded by hand because the generated encoders gain fields. */
 class ShippingReaderTest implements ShippingReader.Handler {
     private static final short SCHEMA_ID = 6;
-    private static final short PREVIOUS_SCHEMA_VERSION = 2;
+    private static final short PREVIOUS_SCHEMA_VERSION = 3;
 
     private final List<Object> receivedValues = new ArrayList<>();
 
     @Test
     void readsABatchOfThePreviousRelease() {
-        ByteBuffer message = beginMessage(/* templateId= */ 2, /* blockLength= */ 28);
+        ByteBuffer message = beginMessage(/* templateId= */ 2, /* blockLength= */ 40);
         message.put((byte) 1)
                 .putShort((short) 0)
                 .putLong(7)
                 .putLong(8)
                 .putLong(9)
-                .put((byte) 0);
+                .put((byte) 0)
+                .putInt(1)
+                .putInt(2)
+                .putInt(3);
         readMessage(message.putInt(Long.BYTES).putLong(10));
 
         assertThat(receivedValues).containsExactly(7L, 8L, 9L, 10L);
@@ -36,10 +39,20 @@ class ShippingReaderTest implements ShippingReader.Handler {
 
     @Test
     void readsAHeartbeatOfThePreviousRelease() {
-        ByteBuffer message = beginMessage(/* templateId= */ 1, /* blockLength= */ 199);
-        readMessage(message.putLong(7).put(new byte[199 - Long.BYTES]));
+        ByteBuffer message = beginMessage(/* templateId= */ 1, /* blockLength= */ 268);
+        readMessage(message.putLong(7).put(new byte[268 - Long.BYTES]));
 
         assertThat(receivedValues).containsExactly(7L);
+    }
+
+    @Test
+    void readsAnEarlyMassCancelOfThePreviousRelease() {
+        ByteBuffer message =
+                beginMessage(/* templateId= */ 4, /* blockLength= */ 2).putShort((short) 0);
+        message.putShort(/* row length */ (short) 25).putShort(/* row count */ (short) 1);
+        readMessage(message.putInt(7).putInt(8).putLong(9).putLong(10).put((byte) 1));
+
+        assertThat(receivedValues).containsExactly(new PendingMassCancel(7, 9, 8, /* senderId= */ 0, 10, true));
     }
 
     @Override
@@ -50,7 +63,7 @@ class ShippingReaderTest implements ShippingReader.Handler {
     @Override
     public void onEventBatch(int source, EventBatchDecoder batch, DirectBuffer events) {
         assertThat(List.of(batch.restrictionSequenceA(), batch.restrictionSequenceB(), batch.restrictionSequenceC()))
-                .allMatch(sequence -> sequence <= 0);
+                .containsExactly(1, 2, 3);
         receivedValues.addAll(List.of(
                 batch.firstIndex(),
                 batch.lastHash(),
