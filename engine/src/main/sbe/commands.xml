@@ -50,6 +50,8 @@
     <field name="minQuantity" id="7" type="int64"/>
     <field name="suspendAfterSilenceMillis" id="8" type="int32"/>
     <field name="replacedRequestId" id="9" type="int64" sinceVersion="5" description="If positive, the posting that this one replaces"/>
+    <field name="defaultSuspendAfterMillis" id="10" type="int32" sinceVersion="6"
+           description="Applies if suspendAfterSilenceMillis is 0. It is no argument of the request, so a resend may have another"/>
     <field name="options" id="20" type="RequestOptions" sinceVersion="6"/>
   </sbe:message>
 

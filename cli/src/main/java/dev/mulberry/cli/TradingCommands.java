@@ -44,7 +44,8 @@ final class TradingCommands {
         @Option(
                 names = "--suspend-after-ms",
                 paramLabel = "MS",
-                description = "Stop fills at a site that has not heard from this one for so long. Default: never.")
+                description =
+                        "Stop fills at a site that has not heard from this one for so long. Default: the account's suspend_after_ms, or never.")
         private int suspendAfterSilenceMillis;
 
         @Override

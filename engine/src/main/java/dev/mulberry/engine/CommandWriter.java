@@ -93,12 +93,18 @@ public final class CommandWriter {
                 .minQuantity(minQuantity)
                 .suspendAfterSilenceMillis(suspendAfterSilenceMillis)
                 .replacedRequestId(0)
+                .defaultSuspendAfterMillis(0)
                 .limit());
     }
 
     /** Makes the posting that was just written a replacement. */
     public void setReplacedRequestId(long replacedRequestId) {
         postEncoder.replacedRequestId(replacedRequestId);
+    }
+
+    /** Sets the suspension timeout that the posting that was just written gets if it has none. */
+    public void setDefaultSuspendAfterMillis(int timeoutMillis) {
+        postEncoder.defaultSuspendAfterMillis(timeoutMillis);
     }
 
     public int writeAmend(

@@ -26,6 +26,9 @@ public final class Request {
     /** A posting's suspension timeout or an order's quota wait. */
     public int timeoutMillis;
 
+    /** The suspension timeout of a posting that sets none. It is not hashed. */
+    public int defaultTimeoutMillis;
+
     public int priceProtectionBps;
 
     /** See {@code Replacements}. */
@@ -67,6 +70,7 @@ public final class Request {
         quantity = 0;
         minQuantity = 0;
         timeoutMillis = 0;
+        defaultTimeoutMillis = 0;
         priceProtectionBps = 0;
         replacedRequestId = 0;
         replacedTimestamp = 0;

@@ -87,11 +87,12 @@ public final class RequestIntake {
         request.quantity = postDecoder.quantity();
         request.minQuantity = postDecoder.minQuantity();
         request.timeoutMillis = postDecoder.suspendAfterSilenceMillis();
-        if (length >= PostCommandDecoder.optionsEncodingOffset() && hasReplacementRules()) {
+        if (length >= PostCommandDecoder.defaultSuspendAfterMillisEncodingOffset() && hasReplacementRules()) {
             request.replacedRequestId = postDecoder.replacedRequestId();
         }
         if (length >= PostCommandDecoder.BLOCK_LENGTH) {
             readOptions(buffer, offset + PostCommandDecoder.optionsEncodingOffset());
+            request.defaultTimeoutMillis = Math.max(0, postDecoder.defaultSuspendAfterMillis());
         }
         logLotSize();
         lifecycle.getOperatorCutoffs().logAppliedCutoffs();
@@ -459,7 +460,9 @@ public final class RequestIntake {
                 .set(EventField.PRICE, request.price)
                 .set(EventField.QUANTITY, request.quantity)
                 .set(EventField.MIN_QUANTITY, request.minQuantity > 1 ? request.minQuantity : 0)
-                .set(EventField.SUSPEND_AFTER_MILLIS, request.timeoutMillis);
+                .set(
+                        EventField.SUSPEND_AFTER_MILLIS,
+                        request.timeoutMillis > 0 ? request.timeoutMillis : request.defaultTimeoutMillis);
         policies.splitPosting(book, posted);
         log.append(posted);
         replacements.inheritPriority(request);

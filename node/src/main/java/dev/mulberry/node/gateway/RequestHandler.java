@@ -84,6 +84,8 @@ final class RequestHandler {
                     post.quantity(),
                     post.minQuantity(),
                     post.suspendAfterSilenceMillis());
+            commands.setDefaultSuspendAfterMillis(
+                    SuspensionDefaults.selectTimeoutMillis(session.getAccount(), session.getDisconnectTimeoutMillis()));
             commands.setReplacedRequestId(
                     frame.hasFieldsUpTo(PostDecoder.senderTagEncodingOffset()) ? post.replacedRequestId() : 0);
             Rejection ruleRejection =
