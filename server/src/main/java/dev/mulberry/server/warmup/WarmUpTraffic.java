@@ -209,9 +209,11 @@ final class WarmUpTraffic implements AutoCloseable {
         int site = isChosen(50) ? (int) (requestId / 5000 % siteCount) : random.nextInt(siteCount);
         Session trader = traders.get(random.nextInt(TRADER_COUNT / siteCount) * siteCount + site);
         long quantity = pickQuantity(isChosen(10) ? 2000 : 100);
+        // A generated id has a sender tag, which takes other branches from the gateway to the event's encoding.
+        long orderId = isChosen(50) ? trader.nextRequestId() : ++requestId;
         Order order = isChosen(70)
-                ? Order.buy(++requestId, pickInstrument(), pickPrice(), quantity)
-                : Order.sell(++requestId, pickInstrument(), pickPrice(), quantity);
+                ? Order.buy(orderId, pickInstrument(), pickPrice(), quantity)
+                : Order.sell(orderId, pickInstrument(), pickPrice(), quantity);
         switch (random.nextInt(25)) {
             case 0 -> trader.send(order.withTimeInForce(TimeInForce.FOK));
             case 1 -> trader.send(order.withMinQuantity(pickQuantity(quantity)));
@@ -222,6 +224,7 @@ final class WarmUpTraffic implements AutoCloseable {
                     trader.send(Cancel.of(++requestId, order));
                 }
             }
+            case 4 -> trader.sendWithAge(order, Duration.ZERO);
             default -> trader.send(order);
         }
     }
