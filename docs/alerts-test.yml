@@ -29,6 +29,31 @@ tests:
       - expr: count by (alertname, severity, site) (ALERTS{alertstate="firing"})
         eval_time: 2m
         exp_samples: [{labels: '{alertname="MulberryShardWithoutLeader", severity="critical", site="c"}', value: 1}]
+  # All its hosts have rebooted.
+  - interval: 10s
+    input_series:
+      - {series: 'up{job="mulberry", site="c", instance="c1"}', values: 1x20}
+      - {series: 'mulberry_groups{site="c"}', values: 2x20}
+      - {series: 'mulberry_replica_leader{site="c", group="0"}', values: 0x20}
+      - {series: 'mulberry_replica_leader{site="c", group="control"}', values: 0x20}
+      - {series: 'mulberry_replica_caught_up{site="c", instance="c1", group="0"}', values: 0x20}
+      - {series: 'mulberry_replica_awaiting_attestation{site="c", instance="c1", group="0"}', values: 1x20}
+      - {series: 'mulberry_disconnected_shards{site="a", remote_site="c"}', values: 1x20}
+      - {series: 'mulberry_disconnected_shards{site="b", remote_site="c"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname, severity, site) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="MulberrySiteAwaitsAttestation", severity="critical", site="c"}', value: 1}]
+    alert_rule_test:
+      - alertname: MulberrySiteAwaitsAttestation
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, site: c}
+            exp_annotations:
+              summary: "Site c waits after a reboot or an upgrade. If its data directories are current, run: mulberry site attest c"
+              description: >-
+                Do not run it if a directory or a machine was restored from a backup or a snapshot, or if the nodes were removed
+                from the site, because filled quantity could be sold again. Put the current directories back first, or retire the site.
   # One node is down.
   - interval: 10s
     input_series:

@@ -4,11 +4,21 @@
 groups:
   - name: mulberry
     rules:
+      - alert: MulberrySiteAwaitsAttestation
+        expr: max by (site) (mulberry_replica_awaiting_attestation) == 1
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "Site {{ $labels.site }} waits after a reboot or an upgrade. If its data directories are current, run: mulberry site attest {{ $labels.site }}"
+          description: >-
+            Do not run it if a directory or a machine was restored from a backup or a snapshot, or if the nodes were removed
+            from the site, because filled quantity could be sold again. Put the current directories back first, or retire the site.
       # The nodes are down, or some group has no leader.
       - alert: MulberryShardWithoutLeader
         expr: >-
           count by (site) (up{job="mulberry"}) unless on (site)
           (sum by (site) (max by (site, group) (mulberry_replica_leader)) == max by (site) (mulberry_groups))
+          unless on (site) mulberry_replica_awaiting_attestation == 1
         for: 10s
         labels: {severity: critical}
         annotations:
@@ -36,7 +46,7 @@ groups:
           count by (site) (
             2 * count by (site, group) (mulberry_replica_caught_up and on (instance) mulberry_storage_fault{kind="disk_stalled"} == 1)
             >= count by (site, group) (mulberry_replica_caught_up))
-          unless on (site) ALERTS{alertname="MulberryShardWithoutLeader", alertstate="firing"}
+          unless on (site) ALERTS{alertname=~"MulberryShardWithoutLeader|MulberrySiteAwaitsAttestation", alertstate="firing"}
         for: 10s
         labels: {severity: critical}
         annotations:
@@ -44,7 +54,7 @@ groups:
       - alert: MulberryCertificateExpiryImminent
         expr: >-
           count by (site) (mulberry_certificate_expiry_timestamp_seconds - time() < 86400)
-          unless on (site) ALERTS{alertname="MulberryShardWithoutLeader", alertstate="firing"}
+          unless on (site) ALERTS{alertname=~"MulberryShardWithoutLeader|MulberrySiteAwaitsAttestation", alertstate="firing"}
         labels: {severity: critical}
         annotations:
           summary: "The certificates of {{ $value }} nodes of site {{ $labels.site }} have expired, or will within a day. Run mulberry init."
@@ -76,7 +86,7 @@ groups:
         annotations:
           summary: "Live data fills over 75% of the heap of a node of site {{ $labels.site }}. Raise heap_mib."
       - alert: MulberryNodeDown
-        expr: up{job="mulberry"} == 0 unless on (site) ALERTS{alertname="MulberryShardWithoutLeader"}
+        expr: up{job="mulberry"} == 0 unless on (site) ALERTS{alertname=~"MulberryShardWithoutLeader|MulberrySiteAwaitsAttestation"}
         for: 30s
         labels: {severity: warning}
         annotations:

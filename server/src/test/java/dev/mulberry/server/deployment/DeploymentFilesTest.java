@@ -246,6 +246,23 @@ class DeploymentFilesTest {
                 .contains("ReadWritePaths=\"/etc/mulberry/data%%1\"");
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "# default | RuntimeDirectory=\"mulberry\"",
+                "runtime_directory = '/run/venue/{name}' | RuntimeDirectory=\"venue/a1\"",
+                "runtime_directory = '/dev/shm/venue' | ReadWritePaths=\"-/dev/shm/venue\""
+            })
+    void unitKeepsTheRuntimeDirectoryAcrossAStop(String setting, String expectedLine) throws IOException {
+        Files.writeString(clusterFile, "cluster.replica_count = 1\n[nodes.a1]\nhost = 'localhost'\n" + setting);
+
+        DeploymentFiles.writeFiles(clusterFile, directory.resolve("other"));
+
+        assertThat(Files.readAllLines(directory.resolve("other/nodes/a1/mulberry.service")))
+                .contains(expectedLine, "RuntimeDirectoryPreserve=yes", "RuntimeDirectoryMode=0700");
+    }
+
     private X509Bundle installAuthority() throws Exception {
         X509Bundle installed = new CertificateBuilder()
                 .subject("CN=Mulberry cluster 1")

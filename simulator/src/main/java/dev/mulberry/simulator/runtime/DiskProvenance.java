@@ -52,6 +52,10 @@ final class DiskProvenance {
         outdatedGroups.addAll(interimDisk.activeGroups);
     }
 
+    long getNextBatchNumber() {
+        return nextBatchNumber;
+    }
+
     boolean isOutdated(int group) {
         return outdatedGroups.contains(group);
     }

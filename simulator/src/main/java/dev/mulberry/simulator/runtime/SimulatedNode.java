@@ -111,6 +111,11 @@ public final class SimulatedNode {
         return config.topology().getGroups();
     }
 
+    /** Returns the number that follows the last synced batch of the write-ahead log. */
+    public long getNextBatchNumber() {
+        return provenance.getNextBatchNumber();
+    }
+
     public boolean hasRunningReplacedHost() {
         return replacedHosts.stream().anyMatch(ReplacedHost::isRunning);
     }

@@ -109,8 +109,14 @@ final class RestoreFaults {
     private Fault restoreLater(List<SimulatedNode> nodes) {
         Map<SimulatedNode, MemoryFileSystem> backups = copyDisks(nodes);
         int discardCount = diskFaults.getDiscardCount();
+        List<Long> batchNumbers =
+                nodes.stream().map(SimulatedNode::getNextBatchNumber).toList();
         return () -> {
-            Fault reservation = discardCount == diskFaults.getDiscardCount() ? reserveSite(nodes) : null;
+            // A copy can include one batch that was not synced yet. One that lacks nothing is the current disk.
+            boolean areCopiesOld = nodes.stream()
+                    .allMatch(node -> node.getNextBatchNumber() > batchNumbers.get(nodes.indexOf(node)) + 1);
+            Fault reservation =
+                    areCopiesOld && discardCount == diskFaults.getDiscardCount() ? reserveSite(nodes) : null;
             if (reservation != null) {
                 cluster.getRecorder().recordOccurrence("fault.majority_on_backups", nodes);
                 Fault swaps = startOnBackups(backups);

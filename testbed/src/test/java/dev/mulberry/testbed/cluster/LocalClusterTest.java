@@ -69,6 +69,20 @@ class LocalClusterTest {
     }
 
     @Test
+    void attestsItsCurrentDisksAfterAReboot() throws InterruptedException {
+        List<String> nodeNames = List.of("a1", "a2", "a3");
+        nodeNames.forEach(name -> applyFaults(name, "reboot"));
+        assertThat(cluster.getConfigurationFile().resolveSibling("runtime")).isEmptyDirectory();
+
+        nodeNames.forEach(name -> applyFaults(name, "restart"));
+        waitUntilReady();
+
+        assertThat(nodeNames)
+                .map(name -> cluster.getConfigurationFile().resolveSibling("logs/" + name + ".log"))
+                .anySatisfy(log -> assertThat(log).content().contains("An operator attested"));
+    }
+
+    @Test
     void pausesANodeUntilItIsResumed() throws InterruptedException {
         applyFaults("a3", "pause");
         assertThat(Readiness.queryNode(cluster.getConfiguration().getNode("a3").addresses())
