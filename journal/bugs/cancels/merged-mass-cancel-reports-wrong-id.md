@@ -16,3 +16,5 @@ the cut-off under the slot's id. `MassCancels.coverLastEvent` avoids that only i
 cut-off could take that id. This changes logged events, so it depends on the rules version.
 
 **Test.** `MergedMassCancelIdTest.cancelHasTheCoveringIdAfterBothMassCancelsAreMerged` is expected to fail. With seven other mass cancels instead of eight, the id is right.
+
+**Since.** [Rules version 6](../../decisions/mass-cancel-on-arrival.md) removed the cause. `MassCancelArrivalTest` replaced the expected failure.

@@ -9,3 +9,5 @@ remember 256 in the simulator (32,768 in production). The resend met `MassCancel
 
 **Why it stays.** An evicted id cannot be told from a false match of the Bloom filter. Accepting it could end nothing, and running it could
 end later postings. `DelayedCancelTest.newMassCancelBetweenAnyNumberOfEvictedIdsIsAccepted` shows the same bound.
+
+**Since.** [Rules version 6](../../decisions/mass-cancel-on-arrival.md) removed the cause. `MassCancelArrivalTest` replaced the expected failure.

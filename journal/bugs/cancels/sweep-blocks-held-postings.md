@@ -12,3 +12,5 @@ It [moved to the end of the queue](mass-cancels-block-held-postings.md) only for
 The sweeping account's own held postings still wait for a pause in its mass cancels.
 
 **Test.** `HeldPostingTest.continuousSweepOfAnotherAccountDoesNotPostponeTheDecision`. **Cost.** One queue per shard. Only rules version 5 holds postings.
+
+**Since.** [Rules version 6](../../decisions/mass-cancel-on-arrival.md) removed the cause. `MassCancelArrivalTest` replaced the expected failure.

@@ -14,3 +14,5 @@ Cancels of single postings are relayed. So c can report postings as ended by tha
 **Test.** `UnloggedMassCancelTest.massCancelIsSentAheadToTheThirdSite`, expected to fail.
 
 **Attempt that was not merged.** The lagging site forwarded the mass cancels that it awaits, with one more field in the message and the command. The engine and node suites passed. But in one of 200 seeds a node never received its snapshot, which was not traced.
+
+**Since.** [Rules version 6](../../decisions/mass-cancel-on-arrival.md) removed the cause. `MassCancelArrivalTest` replaced the expected failure.
