@@ -259,6 +259,16 @@ class MassCancelArrivalTest extends ThreeSiteFixture {
     }
 
     @Test
+    void senderThatReusesAnIdAtItsOwnSiteIsTold() {
+        for (int count = 0; count < 2; count++) {
+            a.commit(a.commands.writeMassCancel(
+                    DEALER, CANCEL_ID, ALL_INSTRUMENTS, false, AGE_OF_FIRST_COPY, SENDER_ID));
+        }
+
+        assertThat(a.duplicateIndexes).hasSize(1);
+    }
+
+    @Test
     void newMassCancelBetweenAnyNumberOfEvictedIdsRuns() {
         TestSite site = evictIds(/* massCancelCount= */ 50_000);
 
@@ -301,7 +311,9 @@ class MassCancelArrivalTest extends ThreeSiteFixture {
         }
 
         assertThat(site.findEvents(EventType.MASS_CANCEL_APPLIED)).hasSize(1000);
-        assertThat(site.engine.getMemory().meter().getLiveRowCount()).isLessThan(100);
+        assertThat(site.engine.getMemory().meter().getAccountRowCount(DEALER))
+                .as("two rows for each retained scope")
+                .isEqualTo(128);
     }
 
     @Test

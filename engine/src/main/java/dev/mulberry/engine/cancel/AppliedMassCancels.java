@@ -11,6 +11,7 @@ import dev.mulberry.engine.site.OriginLogs;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.KeyedRows;
 import dev.mulberry.engine.state.RowLayout;
+import dev.mulberry.engine.state.RowMeter;
 import dev.mulberry.engine.state.SmallTable;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.Table;
@@ -53,6 +54,8 @@ public final class AppliedMassCancels implements Withdrawals.ScopeAttachment {
     /** The oldest first. */
     private static final int SLOTS = LAYOUT.addLongs((SLOT_COUNT + OVERFLOW_SLOT_COUNT) * SLOT_LAYOUT.getWidth());
 
+    private final CancelScopes scopes;
+    private final RowMeter meter;
     private final KeyedRows rows;
     private final Table table;
     private final OriginLogs logs;
@@ -65,6 +68,9 @@ public final class AppliedMassCancels implements Withdrawals.ScopeAttachment {
         StateStore store = state.store();
         rows = new KeyedRows(store, "appliedMassCancels", LAYOUT);
         table = rows.getTable();
+        scopes = state.withdrawals().getScopes();
+        meter = store.getRowMeter();
+        meter.addPool(rows, row -> scopes.getAccountId((int) rows.getFirstKey(row)));
         lastCopyIndexes = store.createSmallTable("appliedMassCancels.lastCopyIndexes", MAX_SITE_COUNT, 1);
         logs = state.logs();
         membership = state.membership();
@@ -92,6 +98,7 @@ public final class AppliedMassCancels implements Withdrawals.ScopeAttachment {
         int row = findRow(scope);
         if (row == NO_ROW) {
             row = rows.insertRow(scope, 0);
+            meter.addRows(scopes.getAccountId(scope), 1);
         }
         removeSupersededSlots(row, requestId, senderId);
         if (countSlots(row) == SLOT_COUNT) {
@@ -175,6 +182,7 @@ public final class AppliedMassCancels implements Withdrawals.ScopeAttachment {
         int row = findRow(scope);
         if (row != NO_ROW) {
             rows.deleteRow(row);
+            meter.addRows(scopes.getAccountId(scope), -1);
         }
     }
 

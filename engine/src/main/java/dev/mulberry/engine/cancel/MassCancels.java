@@ -68,8 +68,7 @@ public final class MassCancels {
      * @param ageMillis positive if a site has accepted a copy, and {@link #AGE_OF_FIRST_COPY} if none was sent before
      */
     public void applyClientCopy(Request copy, long ageMillis, EngineListener listener) {
-        boolean isOvertakenByResend = ageMillis == AGE_OF_FIRST_COPY && findLatestIdOfSender(copy) == copy.requestId;
-        if (isOvertakenByResend) {
+        if (ageMillis == AGE_OF_FIRST_COPY && isOvertakenByResend(copy)) {
             return;
         }
         if (containsId(copy)
@@ -208,6 +207,13 @@ public final class MassCancels {
         return applied.containsId(scopes.findScope(copy.accountId, copy.instrumentId), copy.requestId)
                 || ids.containsId(copy.accountId, copy.requestId, copy.instrumentId)
                 || rules5MassCancels.containsId(copy.accountId, copy.requestId, copy.instrumentId);
+    }
+
+    /** Returns whether only other sites have logged {@code copy}, from its own sender, so that its id is not reused. */
+    private boolean isOvertakenByResend(Request copy) {
+        int scope = scopes.findScope(copy.accountId, copy.instrumentId);
+        return findLatestIdOfSender(copy) == copy.requestId
+                && !applied.hasLoggedCopy(scope, state.getLocalSite(), copy.requestId);
     }
 
     private boolean isSuperseded(Request copy) {
