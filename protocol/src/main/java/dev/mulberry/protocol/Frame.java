@@ -74,6 +74,7 @@ public final class Frame {
                 version < RequestStatusQueryDecoder.minTimestampSinceVersion()
                         ? RequestStatusQueryDecoder.minTimestampEncodingOffset()
                         : decoder.sbeBlockLength();
+            case SubscribeReportsDecoder.TEMPLATE_ID -> SubscribeReportsDecoder.startTimestampEncodingOffset();
             case HeartbeatDecoder.TEMPLATE_ID -> HeartbeatDecoder.referenceTimestampEncodingOffset();
             case LogonAcceptedDecoder.TEMPLATE_ID -> LogonAcceptedDecoder.referenceTimestampEncodingOffset();
             case ExecutionReportDecoder.TEMPLATE_ID -> ExecutionReportDecoder.senderTagEncodingOffset();

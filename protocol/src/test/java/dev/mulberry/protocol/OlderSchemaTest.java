@@ -21,6 +21,8 @@ class OlderSchemaTest {
         assertThat(decodeMessage(new AmendDecoder(), 60, 4).expiryTimestamp()).isZero();
         assertThat(decodeMessage(new OrderDecoder(), 78, 4).resend()).isEqualTo(BooleanType.NULL_VAL);
         assertThat(decodeMessage(new MassCancelDecoder(), 20, 4).senderId()).isZero();
+        assertThat(decodeMessage(new SubscribeReportsDecoder(), 5, 4).startTimestamp())
+                .isZero();
         assertThat(decodeMessage(new HeartbeatDecoder(), 8, 4).referenceTimestamp())
                 .isZero();
         assertThat(decodeMessage(new LogonAcceptedDecoder(), 12, 4).referenceTimestamp())
@@ -31,10 +33,10 @@ class OlderSchemaTest {
                 .isEqualTo(BooleanType.NULL_VAL);
     }
 
-    /** Decodes a block of zeros that is followed by the length of an empty text. */
+    /** Decodes a block of zeros that is followed by an empty text or two empty groups. */
     private static <T extends MessageDecoderFlyweight> T decodeMessage(T decoder, int blockLength, int version) {
         UnsafeBuffer message =
-                new UnsafeBuffer(new byte[MessageHeaderEncoder.ENCODED_LENGTH + blockLength + Short.BYTES]);
+                new UnsafeBuffer(new byte[MessageHeaderEncoder.ENCODED_LENGTH + blockLength + Long.BYTES]);
         new MessageHeaderEncoder()
                 .wrap(message, 0)
                 .blockLength(blockLength)
