@@ -30,6 +30,7 @@ class ChangeIdScenarioTest extends OperatorScenario {
     void changeEndsTheEarlierPostingsOfBothSidesAndSparesTheLaterOnes(String command, String argument) {
         SimulatedClient dealerAtA = connectDealer("a");
         SimulatedClient dealerAtC = simulation.connectAccount(dealerAtA.getAccount(), "c");
+        dealerAtC.setLastRequestId(1_000_000);
         simulation.runUntil("the dealer has logged on at site c", dealerAtC::isConnected);
         dropMessages(Links.around("c"));
         postOffer(dealerAtA, 900);

@@ -125,18 +125,24 @@ class MissedChangeScenarioTest extends OperatorScenario {
     }
 
     @ParameterizedTest
-    @CsvSource({"close, cancel-postings", "accounts.disable, dealer-1"})
-    void missedChangesSpareWhatTheOtherSideAcceptedAfterThem(String command, String argument) {
+    @CsvSource({
+        "close, cancel-postings, 8, 30",
+        "accounts.disable, dealer-1, 8, 30",
+        "close, cancel-postings, 9, 0",
+        "accounts.disable, dealer-1, 9, 0"
+    })
+    void upToEightMissedChangesSpareWhatTheOtherSideAcceptedAfterThem(
+            String command, String argument, int changeCount, long expectedQuantity) {
         SimulatedClient dealer = connectDealer("a");
         dropMessages(Links.around("c"));
-        for (int day = 0; day < 3; day++) {
+        for (int day = 0; day < changeCount; day++) {
             postOffer(dealer, 90);
             runAndReverseCommand("a", command, argument);
         }
         postOffer(dealer, 30);
         healLinks();
 
-        assertThat(buy(connectTrader("c"), 300)).isEqualTo(30);
+        assertThat(buy(connectTrader("c"), 1_000)).isEqualTo(expectedQuantity);
     }
 
     /** A scope has slots for eight. */
