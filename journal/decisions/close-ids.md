@@ -4,7 +4,7 @@
 
 An operator must be able to close the venue, or disable an account, on both sides of a partition. At the heal each site then has to decide
 whether the other side's change is the one that it has run, or one that it missed. Release 0.6.0 guessed, from a number that each site chose
-and from the two clocks. Seven fixes had refined the guess ([the first](../bugs/operator-changes/repeated-close.md) links to others), and four
+and from the two clocks. Several fixes had refined the guess since [the first](../bugs/operator-changes/repeated-close.md), and four
 faults were left:
 
 | Fault | How it was known |
@@ -45,11 +45,19 @@ expires the waiting orders, and a change that cancels postings is a mass cancel 
 - **A disabled account still loses all that it has.** If one side has not enabled it by the heal, the disable wins, and the other side's newer orders end although
   it has run that id. Sparing them would let a disabled account trade.
 
+**What failed.** The first version logged a close's `MASS_CANCEL_APPLIED` with the engine's marker for all accounts, 2,147,483,647. The feed indexes an array by
+each event's account, and crashed the node at the next logon. The event now has no account, like `VENUE_CLOSED`, so no reader needs a special case. I had also planned
+to append the id to `OperatorCutoffCommand`. Half of that command's fields would then have been unused under either rules, so the id has its own command.
+
+**The limit of eight.** A site that misses nine closes that cancel postings logs nine copies at the heal, and the oldest loses its slot. Until the other sites have imported
+that copy they count as lacking it, so their current postings end. `MissedChangeScenarioTest` shows eight sparing them and nine ending them.
+
 ## Upgrade
 
 A site writes ids from rules version 6, which starts once every node has the release. Until then it writes numbers, since a site of 0.6.0 reads nothing else.
 A change with an id proves that version, so a site that has not finished its own survey adopts the version before its shards see the change.
-`ReferenceStateTest` replays 232 changes that release 0.6.0 wrote, and compares the state after each with that release's.
+`ReferenceStateTest` replays 232 changes that release 0.6.0 wrote, and compares the state after each with that release's. A one-time run of the same comparison
+over 20 random three-site histories found no difference in either direction: 8,351 changes of 0.6.0 read by this release, and 8,005 numbered ones of this release read by 0.6.0.
 
 Renumbering is deleted under version 5 too. The cut-off of each close already ends all that preceded it, so renumbering only added the orders that were
 accepted after both closes, in a venue that is halted again anyway.

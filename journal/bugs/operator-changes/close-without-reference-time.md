@@ -1,6 +1,6 @@
 # A close or disable that is given without reference time can be misdated
 
-**Found by** an independent tester (a model), from the code. **Open.**
+**Found by** an independent tester (a model), from the code. It remains only under rules version 5.
 
 **Symptom.** Cut-off site a restarts with no NTP server in reach and clocks that are a minute slow. Site c closes and resumes, and accepts an order. Site a then closes and resumes. The order outlives the heal.
 
@@ -13,3 +13,5 @@ and ended the next day's orders (`closeEndsOnlyTheEarlierOrderIfTheClockIsRight`
 holds the same data in both runs. A node that keeps running until it has reference time could correct the date by a second change; that was not attempted.
 
 **Test.** `UndatedChangeScenarioTest`. A date in the future is capped when it is applied (`OperatorCutoffTest`).
+
+**Since rules version 6,** a close or disable [has an id](../../decisions/close-ids.md) instead of a number and a time. `NumberedChangeScenarioTest` covers the rules described here.

@@ -21,3 +21,5 @@ in nine of that test's cases before the fix.
 
 **Cost.** One shard command per change, from rules version 5. With a change on both sides, a request that is stamped within 1 s after the
 other side's change ends too. No site can tell it from one that preceded the change of a site whose clock is 1 s slower.
+
+**Since rules version 6,** a close or disable [has an id](../../decisions/close-ids.md) instead of a number and a time. `NumberedChangeScenarioTest` covers the rules described here.

@@ -25,3 +25,5 @@ site knows one that the change's author had not seen, which a count in the chang
 result from exact clocks if c's operator only repeated the first close and resumed, and the other side closed afterwards. That close was missed, and must run.
 
 `MissedChangeScenarioTest.missedCloseIsSkippedOnlyIfTheEarlierOneOutlastedItByOneSecond` checks the margin.
+
+**Since rules version 6,** a close or disable [has an id](../../decisions/close-ids.md) instead of a number and a time. `NumberedChangeScenarioTest` covers the rules described here.

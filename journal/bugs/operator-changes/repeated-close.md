@@ -16,3 +16,5 @@ A node hands changes to its shards only at a head that its leader announced, so 
 
 **Open.** Until every site is upgraded, such a close still runs twice (`RulesUpgradeScenarioTest`). A site of release 0.5.0 counts both, and
 its `POSTINGS_WITHDRAWN` event cancels every site's postings whatever the others decide.
+
+**Since rules version 6,** a close or disable [has an id](../../decisions/close-ids.md) instead of a number and a time. `NumberedChangeScenarioTest` covers the rules described here.
