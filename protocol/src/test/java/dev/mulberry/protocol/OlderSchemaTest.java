@@ -2,9 +2,12 @@ package dev.mulberry.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
+import javax.xml.parsers.DocumentBuilderFactory;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
 import org.junit.jupiter.api.Test;
+import org.w3c.dom.Element;
 
 class OlderSchemaTest {
     @Test
@@ -33,7 +36,31 @@ class OlderSchemaTest {
                 .isEqualTo(BooleanType.NULL_VAL);
     }
 
-    /** Decodes a block of zeros that is followed by an empty text or two empty groups. */
+    /** {@link Frame} lists the messages that have grown, and a field that is appended without an entry breaks them. */
+    @Test
+    void everyMessageOfRelease060Decodes() throws Exception {
+        Element schema = DocumentBuilderFactory.newInstance()
+                .newDocumentBuilder()
+                .parse(new File("src/main/sbe/protocol.xml"))
+                .getDocumentElement();
+        for (Element message : SchemaReference.listChildren(schema, "sbe:message")) {
+            Class<?> type = Class.forName(getClass().getPackageName() + "." + message.getAttribute("name") + "Decoder");
+            MessageDecoderFlyweight decoder =
+                    (MessageDecoderFlyweight) type.getConstructor().newInstance();
+            int blockLength = decoder.sbeBlockLength();
+            for (Element field : SchemaReference.listChildren(message, "field")) {
+                String name = field.getAttribute("name");
+                if ((int) type.getMethod(name + "SinceVersion").invoke(null) > 4
+                        && !message.getAttribute("sinceVersion").equals("5")) {
+                    blockLength = Math.min(blockLength, (int)
+                            type.getMethod(name + "EncodingOffset").invoke(null));
+                }
+            }
+            assertThat(decodeMessage(decoder, blockLength, 4)).isSameAs(decoder);
+        }
+    }
+
+    /** Decodes a block of zeros that is followed by empty texts and groups. */
     private static <T extends MessageDecoderFlyweight> T decodeMessage(T decoder, int blockLength, int version) {
         UnsafeBuffer message =
                 new UnsafeBuffer(new byte[MessageHeaderEncoder.ENCODED_LENGTH + blockLength + Long.BYTES]);

@@ -69,7 +69,8 @@ final class RequestHandler {
     void onPost(Session session, Frame frame) {
         frame.decode(post);
         int shardId = findShard(post.instrumentId());
-        if (shedRequest(session, post.requestId(), post.senderTag(), shardId, /* isPost= */ true)) {
+        boolean checksEarlierCopy = needsEarlierCopyCheck(post.senderTag(), post.resend());
+        if (shedRequest(session, post.requestId(), checksEarlierCopy, shardId, /* isPost= */ true)) {
             session.getMassCancels().recordRefusal(post.requestId(), post.instrumentId());
             return;
         }
@@ -93,14 +94,15 @@ final class RequestHandler {
             commands.setSenderFields(post.senderTag(), post.expiryTimestamp());
             PendingCommand command = createCommand(session, post.requestId(), post.instrumentId(), length, false);
             command.ruleRejection = ruleRejection;
-            routeCommand(shardId, command, post.senderTag());
+            routeCommand(shardId, command, checksEarlierCopy);
         }
     }
 
     void onAmend(Session session, Frame frame) {
         frame.decode(amend);
         int shardId = findShard(amend.instrumentId());
-        if (shedRequest(session, amend.requestId(), amend.senderTag(), shardId, /* isPost= */ false)) {
+        boolean checksEarlierCopy = needsEarlierCopyCheck(amend.senderTag(), amend.resend());
+        if (shedRequest(session, amend.requestId(), checksEarlierCopy, shardId, /* isPost= */ false)) {
             return;
         }
         cursor.setAll(amend.cursor(0), amend.cursor(1), amend.cursor(2));
@@ -117,14 +119,15 @@ final class RequestHandler {
             commands.setSenderFields(amend.senderTag(), amend.expiryTimestamp());
             PendingCommand command = createCommand(session, amend.requestId(), amend.instrumentId(), length, false);
             command.ruleRejection = ruleRejection;
-            routeCommand(shardId, command, amend.senderTag());
+            routeCommand(shardId, command, checksEarlierCopy);
         }
     }
 
     void onOrder(Session session, Frame frame) {
         frame.decode(order);
         int shardId = findShard(order.instrumentId());
-        if (shedRequest(session, order.requestId(), order.senderTag(), shardId, /* isPost= */ false)) {
+        boolean checksEarlierCopy = needsEarlierCopyCheck(order.senderTag(), order.resend());
+        if (shedRequest(session, order.requestId(), checksEarlierCopy, shardId, /* isPost= */ false)) {
             session.getMassCancels().recordRefusal(order.requestId(), order.instrumentId());
             return;
         }
@@ -148,7 +151,7 @@ final class RequestHandler {
             commands.setSenderFields(order.senderTag(), order.expiryTimestamp());
             PendingCommand command = createCommand(session, order.requestId(), order.instrumentId(), length, false);
             command.ruleRejection = ruleRejection;
-            routeCommand(shardId, command, order.senderTag());
+            routeCommand(shardId, command, checksEarlierCopy);
         }
     }
 
@@ -166,7 +169,7 @@ final class RequestHandler {
             // so.
             boolean isAcceptedOnceApplied = targetRequestId < command.requestId || !session.hasShard(shardId);
             command.cancelTargetId = isAcceptedOnceApplied ? targetRequestId : PendingCommand.NO_TARGET;
-            routeCommand(shardId, command, Protocol.NO_SENDER_TAG);
+            routeCommand(shardId, command, /* checksEarlierCopy= */ false);
         }
     }
 
@@ -204,7 +207,7 @@ final class RequestHandler {
             if (instrumentId == Protocol.ALL_INSTRUMENTS) {
                 channels.get(shardId).submitCommand(command);
             } else {
-                routeCommand(findShard(command.instrumentId), command, Protocol.NO_SENDER_TAG);
+                routeCommand(findShard(command.instrumentId), command, /* checksEarlierCopy= */ false);
             }
         }
     }
@@ -241,7 +244,8 @@ final class RequestHandler {
      * Refuses a request for overload, and returns whether it did. This comes before validation and encoding, because at three
      * times its capacity a loop refuses two requests for each that it serves.
      */
-    private boolean shedRequest(Session session, long requestId, int senderTag, int shardId, boolean isPost) {
+    private boolean shedRequest(
+            Session session, long requestId, boolean checksEarlierCopy, int shardId, boolean isPost) {
         boolean backlogged = !isPost && session.isInputBacklogged();
         if (shardId == UNKNOWN_SHARD
                 || (!backlogged && channels.get(shardId).admitsRequest(session.getUsage(), isPost))) {
@@ -252,9 +256,14 @@ final class RequestHandler {
                 .refuseRequest(
                         session,
                         requestId,
-                        senderTag != Protocol.NO_SENDER_TAG,
+                        checksEarlierCopy,
                         backlogged ? INPUT_BACKLOG : AdmissionControl.OVERLOADED);
         return true;
+    }
+
+    /** A client that tags a request knows all its copies, and one that marks a resend knows that it cannot. */
+    private static boolean needsEarlierCopyCheck(int senderTag, BooleanType resend) {
+        return senderTag == Protocol.NO_SENDER_TAG && resend != BooleanType.TRUE;
     }
 
     /** Applies the checks that all requests share, and answers the request if it is invalid. */
@@ -309,7 +318,7 @@ final class RequestHandler {
         return command;
     }
 
-    private void routeCommand(int shardId, PendingCommand command, int senderTag) {
+    private void routeCommand(int shardId, PendingCommand command, boolean checksEarlierCopy) {
         if (shardId == UNKNOWN_SHARD) {
             context.rejectCommand(command, Rejection.ofUnknownInstrument(command.instrumentId));
             return;
@@ -318,9 +327,7 @@ final class RequestHandler {
         if (rejection == null) {
             channels.get(shardId).submitCommand(command);
         } else {
-            channels.get(shardId)
-                    .refuseRequest(
-                            command.getSession(), command.requestId, senderTag != Protocol.NO_SENDER_TAG, rejection);
+            channels.get(shardId).refuseRequest(command.getSession(), command.requestId, checksEarlierCopy, rejection);
             if (command.withdrawable) {
                 command.getSession().getMassCancels().recordRefusal(command.requestId, command.instrumentId);
             }

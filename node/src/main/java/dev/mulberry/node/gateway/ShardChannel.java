@@ -107,12 +107,12 @@ final class ShardChannel {
     }
 
     /**
-     * Refuses a request, and states what the feed shows of an earlier copy.
+     * Refuses a request.
      *
-     * @param hasNewId whether the request has a sender tag, whose client knows of all its copies
+     * @param checksEarlierCopy whether the refusal states what the feed shows of an earlier copy
      */
-    void refuseRequest(Session session, long requestId, boolean hasNewId, Rejection rejection) {
-        if (hasNewId) {
+    void refuseRequest(Session session, long requestId, boolean checksEarlierCopy, Rejection rejection) {
+        if (!checksEarlierCopy) {
             context.rejectRequest(session, requestId, rejection);
         } else if (!session.isSubscribed()
                 || !session.getStream(shardId).hasHighestRequestId
