@@ -11,6 +11,7 @@ import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.testbed.cluster.LocalCluster;
 import dev.mulberry.testbed.cluster.LocalClusterOptions;
 import dev.mulberry.testbed.schedule.FaultSchedule;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -184,7 +185,9 @@ public final class AuditCommand implements Callable<Integer> {
     private static String getClassPath(@Nullable Path release) {
         return release == null
                 ? JavaCommand.getCurrentClassPath()
-                : release.resolve("lib").resolve("*").toString();
+                : release.resolve("mulberry.jar")
+                        + File.pathSeparator
+                        + release.resolve("lib").resolve("*");
     }
 
     private boolean auditRunningCluster(Path file, Path directory)
