@@ -217,7 +217,10 @@ public final class AuditCommand implements Callable<Integer> {
                 if (schedule != null) {
                     faults.applySchedule(schedule);
                 } else if (previousRelease != null) {
-                    faults.runUpgrade(new SiteUpgrader(cluster, run.getRecorder()), seed, faultDuration);
+                    if (!faults.runUpgrade(new SiteUpgrader(cluster, run.getRecorder()), seed, faultDuration)) {
+                        throw new IllegalStateException(
+                                "the load ended before the new rules began; raise --seconds above " + durationSeconds);
+                    }
                 } else if (features.contains(Feature.PLACEMENT)) {
                     Maintenance maintenance = new Maintenance(cluster, run::checkPlacementStep);
                     faults.runMaintenance(maintenance, seed, faultDuration);

@@ -69,10 +69,11 @@ final class FaultInjector {
         repeatSteps(steps, seed, duration);
     }
 
-    /** Spreads the upgrade over {@code duration}, with link faults before, during and after it. */
-    void runUpgrade(SiteUpgrader upgrader, long seed, Duration duration)
+    /** Runs the upgrade, with link faults until {@code duration} has passed. Returns whether it ended within that. */
+    boolean runUpgrade(SiteUpgrader upgrader, long seed, Duration duration)
             throws InterruptedException, ExecutionException {
-        Duration interval = duration.dividedBy(2L * Protocol.MAX_SITE_COUNT);
+        Instant end = Instant.now().plus(duration);
+        Duration interval = duration.dividedBy(4L * Protocol.MAX_SITE_COUNT);
         RandomGenerator random = new SplittableRandom(seed);
         try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
             Future<?> upgrade = executor.submit(() -> {
@@ -85,7 +86,9 @@ final class FaultInjector {
             }
             upgrade.get();
         }
-        repeatSteps(List.of(this::injectLinkFault), seed, interval);
+        Duration remainingDuration = Duration.between(Instant.now(), end);
+        repeatSteps(List.of(this::injectLinkFault), seed, remainingDuration);
+        return remainingDuration.isPositive();
     }
 
     /**

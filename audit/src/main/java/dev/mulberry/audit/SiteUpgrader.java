@@ -5,10 +5,16 @@ import dev.mulberry.audit.record.Incidents.SiteUpgrade;
 import dev.mulberry.audit.record.Observation;
 import dev.mulberry.audit.recorder.CommandRunner;
 import dev.mulberry.audit.recorder.Recorder;
+import dev.mulberry.client.Administration;
+import dev.mulberry.client.MulberryClient;
+import dev.mulberry.client.model.AccountDefinition;
+import dev.mulberry.client.session.SessionOptions;
 import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.node.control.ClusterStatus;
 import dev.mulberry.node.control.ControlJson;
+import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Secrets;
 import dev.mulberry.server.config.NodeConfiguration;
 import dev.mulberry.server.monitoring.Readiness;
 import dev.mulberry.testbed.cluster.Fault;
@@ -16,6 +22,7 @@ import dev.mulberry.testbed.cluster.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +38,12 @@ record SiteUpgrader(LocalCluster cluster, Recorder recorder) {
         for (int site = 0; site < Protocol.MAX_SITE_COUNT; site++) {
             Thread.sleep(interval);
             upgradeSite(site);
+            AccountDefinition account =
+                    new AccountDefinition("upgrade-" + site, AccountRole.TRADER, Secrets.generateSecret());
+            try (MulberryClient client =
+                    MulberryClient.create(cluster.getConfiguration().getAuthorityCertificateFile())) {
+                waitUntil("the last site accepts a new account of the first", () -> loadAndLogOn(client, account));
+            }
         }
         waitUntil("every node has rules_version " + EntryWriter.MAX_RULES_VERSION, this::hasNewestRules);
     }
@@ -59,6 +72,23 @@ record SiteUpgrader(LocalCluster cluster, Recorder recorder) {
                 "site " + siteName + " is ready",
                 () -> nodes.stream()
                         .allMatch(node -> Readiness.queryNode(node.addresses()).ready()));
+    }
+
+    /** Changes of reference data must reach the sites that still run the previous release. */
+    private boolean loadAndLogOn(MulberryClient client, AccountDefinition account) {
+        try {
+            new Administration(recorder.getOperatorSession(0))
+                    .loadAccounts(List.of(account))
+                    .join();
+            client.connect(
+                            cluster.getConfiguration().getClientAddresses(Protocol.MAX_SITE_COUNT - 1),
+                            SessionOptions.of(account.name(), account.secret()))
+                    .join();
+            return true;
+        } catch (CompletionException e) {
+            LOG.info("The account {} is not usable yet: {}", account.name(), e.getMessage());
+            return false;
+        }
     }
 
     private boolean hasNewestRules() {
