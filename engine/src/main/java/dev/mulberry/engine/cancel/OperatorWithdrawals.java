@@ -40,6 +40,8 @@ public final class OperatorWithdrawals {
     }
 
     /**
+     * Runs a close or disable, unless this shard has run {@code withdrawalId} before.
+     *
      * @param accountId {@link Withdrawals#ALL_ACCOUNTS} for a close
      * @param withdrawalId negative
      */

@@ -32,22 +32,13 @@ class MissedChangeScenarioTest extends OperatorScenario {
         "accounts.disable, trader-1, -450"
     })
     void changeEndsAllOrdersOfThePartitionAtASiteThatRanItsOwn(String command, String argument, int offsetMillis) {
-        setClockOffset("c", offsetMillis);
-        setClockOffset("a", -offsetMillis);
-        runForMillis(3_000);
         SimulatedClient trader = connectTrader("c");
-        dropMessages(Links.around("c"));
-        runAndReverseCommand("c", command, argument);
-        TrackedRequest<Order> earlierOrder = placeRestingOrder(trader);
-        runAndReverseCommand("a", command, argument);
-        TrackedRequest<Order> laterOrder = placeRestingOrder(trader);
-        healLinks();
+        List<TrackedRequest<Order>> orders = placeOrdersAroundMissedChange(trader, command, argument, offsetMillis);
         TrackedRequest<Order> orderAfterHeal = placeRestingOrder(trader);
         postOffer(connectDealer("a"), 90);
         runForMillis(1_000);
 
-        assertThat(List.of(earlierOrder, laterOrder))
-                .allMatch(order -> order.isFinal() && order.getFilledQuantity() == 0);
+        assertThat(orders).allMatch(order -> order.isFinal() && order.getFilledQuantity() == 0);
         assertThat(orderAfterHeal.getFilledQuantity()).isEqualTo(10);
     }
 
@@ -55,15 +46,7 @@ class MissedChangeScenarioTest extends OperatorScenario {
     @CsvSource({"close, cancel-postings, 0", "accounts.disable, dealer-1, 0", "close, '', 120"})
     void changeEndsAllPostingsOfThePartitionAtASiteThatRanItsOwn(
             String command, String argument, long expectedQuantity) {
-        SimulatedClient dealer = connectDealer("c");
-        dropMessages(Links.around("c"));
-        runAndReverseCommand("c", command, argument);
-        postOffer(dealer, 90);
-        runAndReverseCommand("a", command, argument);
-        postOffer(dealer, 30);
-        healLinks();
-
-        assertThat(buy(connectTrader("b"), 120)).isEqualTo(expectedQuantity);
+        assertThat(buyOffersAroundMissedChange(command, argument)).isEqualTo(expectedQuantity);
     }
 
     @ParameterizedTest

@@ -30,36 +30,20 @@ class NumberedChangeScenarioTest extends OperatorScenario {
         "accounts.disable, trader-1, -450"
     })
     void changeEndsOnlyEarlierOrdersAtASiteThatRanItsOwn(String command, String argument, int offsetMillis) {
-        setClockOffset("c", offsetMillis);
-        setClockOffset("a", -offsetMillis);
-        runForMillis(3_000);
         SimulatedClient trader = connectTrader("c");
-        dropMessages(Links.around("c"));
-        runAndReverseCommand("c", command, argument);
-        TrackedRequest<Order> earlierOrder = placeRestingOrder(trader);
-        runAndReverseCommand("a", command, argument);
-        TrackedRequest<Order> laterOrder = placeRestingOrder(trader);
-        healLinks();
+        List<TrackedRequest<Order>> orders = placeOrdersAroundMissedChange(trader, command, argument, offsetMillis);
         postOffer(connectDealer("a"), 90);
         runForMillis(1_000);
 
-        assertThat(earlierOrder.getFilledQuantity()).isZero();
-        assertThat(earlierOrder.isFinal()).isTrue();
-        assertThat(laterOrder.getFilledQuantity()).isEqualTo(10);
+        assertThat(orders.getFirst().getFilledQuantity()).isZero();
+        assertThat(orders.getFirst().isFinal()).isTrue();
+        assertThat(orders.getLast().getFilledQuantity()).isEqualTo(10);
     }
 
     @ParameterizedTest
     @CsvSource({"close, cancel-postings, 30", "accounts.disable, dealer-1, 30", "close, '', 120"})
     void changeEndsOnlyEarlierPostingsAtASiteThatRanItsOwn(String command, String argument, long expectedQuantity) {
-        SimulatedClient dealer = connectDealer("c");
-        dropMessages(Links.around("c"));
-        runAndReverseCommand("c", command, argument);
-        postOffer(dealer, 90);
-        runAndReverseCommand("a", command, argument);
-        postOffer(dealer, 30);
-        healLinks();
-
-        assertThat(buy(connectTrader("b"), 120)).isEqualTo(expectedQuantity);
+        assertThat(buyOffersAroundMissedChange(command, argument)).isEqualTo(expectedQuantity);
     }
 
     @ParameterizedTest

@@ -18,6 +18,7 @@ import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 
 /** The steps of the scenarios in which operators give closes and disables. */
 abstract class OperatorScenario extends Scenario {
@@ -46,6 +47,36 @@ abstract class OperatorScenario extends Scenario {
         runCommand("a", command, argument);
         dropMessages(Links.around("c"));
         reverseCommand("a", command, argument);
+    }
+
+    /**
+     * Partitions site c, and gives a change there and then another at site a, with opposite clock offsets. Returns the
+     * orders that {@code traderAtSiteC} placed before and after site a's change, once the links have healed.
+     */
+    final List<TrackedRequest<Order>> placeOrdersAroundMissedChange(
+            SimulatedClient traderAtSiteC, String command, String argument, int offsetMillis) {
+        setClockOffset("c", offsetMillis);
+        setClockOffset("a", -offsetMillis);
+        runForMillis(3_000);
+        dropMessages(Links.around("c"));
+        runAndReverseCommand("c", command, argument);
+        TrackedRequest<Order> earlierOrder = placeRestingOrder(traderAtSiteC);
+        runAndReverseCommand("a", command, argument);
+        TrackedRequest<Order> laterOrder = placeRestingOrder(traderAtSiteC);
+        healLinks();
+        return List.of(earlierOrder, laterOrder);
+    }
+
+    /** Likewise for an offer of 90 before site a's change and one of 30 after it. Returns the quantity that is left. */
+    final long buyOffersAroundMissedChange(String command, String argument) {
+        SimulatedClient dealer = connectDealer("c");
+        dropMessages(Links.around("c"));
+        runAndReverseCommand("c", command, argument);
+        postOffer(dealer, 90);
+        runAndReverseCommand("a", command, argument);
+        postOffer(dealer, 30);
+        healLinks();
+        return buy(connectTrader("b"), 120);
     }
 
     final TrackedRequest<Order> placeRestingOrder(SimulatedClient trader) {

@@ -57,7 +57,7 @@ public final class CloseNumbers {
         return numbers.getAddedCount();
     }
 
-    /** @param seenCloseCount the author's {@link #getNumberedCloseCount} */
+    /** Records {@code close}, whose author had {@code seenCloseCount} as its {@link #getNumberedCloseCount}. */
     public void onClose(Close close, long version, int seenCloseCount) {
         if (close.number() <= UNNUMBERED) {
             unnumberedCount++;

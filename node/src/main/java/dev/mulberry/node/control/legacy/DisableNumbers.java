@@ -18,6 +18,8 @@ public final class DisableNumbers {
     }
 
     /**
+     * Records a disable that was given at {@code wallNanos}.
+     *
      * @param version the first {@link ReferenceData#getVersion} that includes the disable
      * @param seenDisableCount the author's {@link #countDisables}
      */
