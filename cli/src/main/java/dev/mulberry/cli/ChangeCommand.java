@@ -27,7 +27,7 @@ abstract class ChangeCommand extends SessionCommand {
             ChangeResult result = ControlJson.decodeValue(json, ChangeResult.class);
             getOutput().println(isJson() ? json : result.summary());
             pendingNodes = result.pendingNodes();
-            pendingSites = result.listPendingSites();
+            pendingSites = result.pendingSites();
         }
         if (!pendingNodes.isEmpty()) {
             printNote("Not yet in force on " + String.join(", ", pendingNodes)

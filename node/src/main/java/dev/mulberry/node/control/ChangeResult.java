@@ -2,24 +2,17 @@ package dev.mulberry.node.control;
 
 import dev.mulberry.node.runtime.NodeId;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The result of a command that edits reference data.
  *
  * @param pendingNodes the nodes that have not reported the change as applied; each applies it once it is reachable
- * @param pendingSites the active sites at which a shard may still trade without the change; null in a result of release 0.5.0
+ * @param pendingSites the active sites at which a shard may still trade without the change
  */
-public record ChangeResult(
-        String summary, List<String> pendingNodes, @Nullable List<String> pendingSites) {
+public record ChangeResult(String summary, List<String> pendingNodes, List<String> pendingSites) {
     /** Creates a result that knows nothing of shards, so that the site of each pending node is pending. */
     public ChangeResult(String summary, List<String> pendingNodes) {
         this(summary, pendingNodes, listSites(pendingNodes));
-    }
-
-    /** Returns {@code pendingSites} or, without it, the site of each pending node. */
-    public List<String> listPendingSites() {
-        return pendingSites == null ? listSites(pendingNodes) : pendingSites;
     }
 
     private static List<String> listSites(List<String> nodeNames) {

@@ -1,0 +1,42 @@
+# Serve one previous release, and keep every release's data
+
+## Problem
+
+Release 0.6.0 could run beside sites of 0.2.0 to 0.5.0. That took a second hello, optional tails on three messages, gates on four operator
+commands, a delay of retirement votes, and a refusal in `site retire`. It still left two wrong outcomes open: survivors under rules version 4 could
+sell a forwarded increase twice, and a close on both sides of a partition could run twice. Rules version 6 would have had to work beside all of that.
+
+## Options
+
+| Option | Cost | Result |
+|---|---|---|
+| Keep every peer | Three older rules versions live between sites, and both bugs stay | Rejected |
+| Equal releases only, with the 0.6.0 engine as a frozen jar for replay | About 1,900 lines fewer, by an estimate. All three sites stop for an upgrade, and a binary enters the source tree | Rejected |
+| Peers of 0.6.0 only; older rules only replay | A cluster on an older release upgrades twice, or stops once | Chosen |
+
+Old rules cannot be deleted. A quiet shard has no snapshot, and replays from its first entry, and a replacement site imports every event ever logged.
+So whole classes of them moved to `engine.legacy`, and `LegacyAccessTest` lists their callers. About twenty constants for versions 2 to 4 remain in
+live classes, where each guards a line or two of a loop that both versions share. Moving those would have meant copying the loops.
+
+The package depends on the ledger and the ledger's dispatchers on it, so `PackageCycleTest` ignores the edges into it. An interface for each
+of the callers would have removed the cycle, and added types that have one implementation and no other use.
+
+## What follows from the choice
+
+- New entries have version 5 at least, even on data of 0.1.0, because every possible peer imports it. All gates for versions 3 and 4 in the node were then dead.
+- The hello has two versions. Within a site it rose to 5, since Raft's recovery answers and the snapshots changed. Between sites it stays 4.
+- The directory version rose to 3. Without that, 0.6.0 would start on upgraded data and meet snapshot parts that it does not know.
+
+## Wrong guesses
+
+- **Refuse old clients too.** The plan was to refuse a logon below schema version 4. But the Python example of 0.6.0 sends version 0, and that
+  release's manual allows it. The header's version names a message layout, not a release. Older layouts keep their defaults.
+- **The negotiation needs no change.** A bootstrapped site asked the others whether the cluster was new, and a node said yes if it had *its own*
+  newest rules in force. Every 0.6.0 node does. A site that was bootstrapped by mistake during an upgrade would have begun version 6, whose events the
+  others cannot import. This was found by reading. The question now has a new name, which 0.6.0 refuses, and returns a version.
+- **The seeded logs reach everything if they have every command.** Line coverage of the 0.6.0 engine showed that 200 seeds held postings and never
+  released one. That needs a first copy at a partitioned site, a posting over 1 s later, a repeat without an age, and no other mass cancel of the account
+  before the heal. The generator now scripts that, and covers every line of `HeldPostings`, `MergedMassCancels`, `UnloggedMassCancels`,
+  `OperatorCutoffs` and `Replacements`. It does not reach the eviction of mass cancel ids, or of rows in `AwaitedMassCancels`.
+- **The upgrade audit covers the switch.** On four cores, three restarts with their attestations took 180 s, and the load of 150 s had ended before
+  version 6 began. The audit now fails in that case.
