@@ -42,8 +42,8 @@ public record PendingMassCancel(
     }
 
     /**
-     * Returns false for a close or disable. Its copy must not overtake the halt that comes with it, because the postings
-     * that the receiver accepted between the two would stay.
+     * Returns false for a close or disable. Its copy must not overtake the halt that comes with it, because the
+     * postings that the receiver accepted between the two would stay.
      */
     public static boolean maySendAhead(long requestId) {
         return requestId > 0;

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Cancels that a site logs long after it accepted them, or hears of before their targets. */
+/** Mass cancels of rules version 5 that a site logs long after it accepted them, or hears of before their targets. */
 class DelayedCancelTest extends Rules5Fixture {
     private static final long CANCEL_ID = 1_000_000;
 

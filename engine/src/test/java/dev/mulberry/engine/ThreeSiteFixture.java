@@ -48,7 +48,9 @@ abstract class ThreeSiteFixture {
         venue.advancePastTimeouts();
     }
 
-    /** Heals all cuts, waits for every cancel, and returns the request ids of the postings that are left at all sites. */
+    /**
+     * Heals all cuts, waits for every cancel, and returns the request ids of the postings that are left at all sites.
+     */
     final List<Long> convergeAndListPostingIds() {
         venue.getSites().forEach(site -> venue.setIsolated(site.site, false));
         // A posting that only a third site has stopped is cancelled after 5 s.
@@ -60,7 +62,10 @@ abstract class ThreeSiteFixture {
         return quotas.stream().map(PostingQuota::requestId).toList();
     }
 
-    /** Commits at {@code receiver} an early copy of each mass cancel that it lacks as far as {@code source} knows, and returns those. */
+    /**
+     * Commits at {@code receiver} an early copy of each mass cancel that it lacks as far as {@code source} knows, and
+     * returns those.
+     */
     static List<PendingMassCancel> sendAhead(TestSite source, TestSite receiver) {
         List<PendingMassCancel> copies = new ArrayList<>();
         source.engine.scanPendingMassCancels(receiver.site, 0, Integer.MAX_VALUE, copies);

@@ -14,9 +14,9 @@ import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Withdrawals;
 
 /**
- * Withdraws all that this site knows of an account that has disconnected or is disabled, and tells the other sites with an
- * ACCOUNT_WITHDRAWN event. Unlike a mass cancel, it spares what this site has yet to import: the account may have moved
- * to another site, and cannot repeat there a withdrawal that it never sent.
+ * Withdraws all that this site knows of an account that has disconnected or is disabled, and tells the other sites with
+ * an ACCOUNT_WITHDRAWN event. Unlike a mass cancel, it spares what this site has yet to import: the account may have
+ * moved to another site, and cannot repeat there a withdrawal that it never sent.
  */
 public final class AccountWithdrawals {
     private static final int EARLY_COPY_RULES_VERSION = 5;

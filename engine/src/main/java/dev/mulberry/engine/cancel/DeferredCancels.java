@@ -23,7 +23,7 @@ public final class DeferredCancels {
     /** The event of an account withdrawal, which has already taken effect at this site. */
     public static final int KIND_ACCOUNT_WITHDRAWAL = 4;
 
-    /** A copy of a mass cancel from any source. The other numbers below it are those of {@code Rules5MassCancels}. */
+    /** A copy of a mass cancel from any source. Kinds 1, 3, 5 and 6 belong to {@code Rules5MassCancels}. */
     public static final int KIND_MASS_CANCEL = 7;
 
     private static final int KIND = 0;
@@ -97,7 +97,8 @@ public final class DeferredCancels {
     }
 
     /**
-     * Passes to {@code consumer} the mass cancels among {@code maxRowCount} rows from {@code cursor}, which starts at 0.
+     * Passes to {@code consumer} the mass cancels among {@code maxRowCount} rows from {@code cursor}, which starts at
+     * 0.
      *
      * @return the next cursor, or 0 at the end
      */

@@ -10,9 +10,9 @@ import dev.mulberry.engine.state.RecentTable;
 import dev.mulberry.engine.state.Table;
 
 /**
- * The mass cancels that this site has applied, of any origin: the latest exactly, and the others as ranges of ids. They have a table
- * of their own because the client library repeats one hours later, and orders would evict it from the request table in seconds.
- * A Bloom filter tells most unused ids inside a range from the evicted ones.
+ * The mass cancels that this site has applied, of any origin: the latest exactly, and the others as ranges of ids. They
+ * have a table of their own because the client library repeats one hours later, and orders would evict it from the
+ * request table in seconds. A Bloom filter tells most unused ids inside a range from the evicted ones.
  */
 public final class MassCancelIds {
     private static final int RETAINED_REQUESTS_PER_ENTRY = 32;
@@ -35,7 +35,9 @@ public final class MassCancelIds {
     /** Has {@link #capacity} rows of 64 bits. */
     private final Table filter;
 
-    /** The negative ids of closes and disables. None is evicted, because one that ran again would clear an open venue. */
+    /**
+     * The negative ids of closes and disables. None is evicted, because one that ran again would clear an open venue.
+     */
     private final KeyedRows withdrawalIds;
 
     public MassCancelIds(ShardState state) {

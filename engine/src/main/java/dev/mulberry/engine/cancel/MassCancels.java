@@ -18,9 +18,9 @@ import dev.mulberry.protocol.Reason;
 import java.util.function.Consumer;
 
 /**
- * Applies a mass cancel when its first copy arrives at this site: from a client, from the operator, ahead of a backlog or
- * in another site's log. It ends each posting and order of its scope that this site has until then, and each imported
- * posting whose own site lacked it. No decision reads a clock.
+ * Applies a mass cancel when its first copy arrives at this site: from a client, from the operator, ahead of a backlog
+ * or in another site's log. It ends each posting and order of its scope that this site has until then, and each
+ * imported posting whose own site lacked it. No decision reads a clock.
  *
  * <p>A site logs a first copy that is not an import. Its log therefore shows which of its postings follow the mass
  * cancel, and the mass cancel holds even if the site that first accepted it is lost.
@@ -113,7 +113,8 @@ public final class MassCancels {
     }
 
     /**
-     * Runs a close or disable as a mass cancel of all instruments without a sender. Its cancel events have request id 0.
+     * Runs a close or disable as a mass cancel of all instruments without a sender. Its cancel events have request id
+     * 0.
      *
      * @param accountId {@link Withdrawals#ALL_ACCOUNTS} for a close, of which this ends only the postings
      * @param withdrawalId negative, so that it is no client's request id
@@ -142,8 +143,8 @@ public final class MassCancels {
     }
 
     /**
-     * Returns the account of a MASS_CANCEL_APPLIED event, or {@link Withdrawals#ALL_ACCOUNTS} for a close. That event has
-     * {@link Event#NO_ID} instead, because the feed and the history index their tables by an event's account.
+     * Returns the account of a MASS_CANCEL_APPLIED event, or {@link Withdrawals#ALL_ACCOUNTS} for a close. That event
+     * has {@link Event#NO_ID} instead, because the feed and the history index their tables by an event's account.
      */
     public static int getScopeAccountId(Event copy) {
         return copy.getAccountId() == Event.NO_ID ? Withdrawals.ALL_ACCOUNTS : copy.getAccountId();

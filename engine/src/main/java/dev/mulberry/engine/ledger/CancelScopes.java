@@ -14,8 +14,8 @@ import dev.mulberry.engine.state.StateStore;
 /**
  * What the mass cancels of each scope, which is an account and one or all instruments, have withdrawn.
  *
- * <p>A mass cancel ends what a site accepted before it had that mass cancel, which is a prefix of that site's log. So any
- * number of them come down to one cancel watermark per site: the timestamp below which its postings and orders are
+ * <p>A mass cancel ends what a site accepted before it had that mass cancel, which is a prefix of that site's log. So
+ * any number of them come down to one cancel watermark per site: the timestamp below which its postings and orders are
  * withdrawn. The timestamp serves only as a log position. A watermark never passes the end of a log, and is raised
  * again when a withdrawn posting is imported.
  */
@@ -35,13 +35,11 @@ public final class CancelScopes extends RequestRows {
     private static final LoggedWithdrawals LOGGED_WITHDRAWALS = new LoggedWithdrawals(LAYOUT);
 
     private final OriginLogs logs;
-    private final int localSite;
     private final Rules5CancelScopes rules5Scopes;
 
     CancelScopes(StateStore store, OriginLogs logs, Membership membership, EngineSettings settings) {
         super(store, "cancelScopes", LAYOUT);
         this.logs = logs;
-        localSite = settings.site();
         rules5Scopes =
                 new Rules5CancelScopes(store, this, RULES_5_ID_COLUMNS, RULES_5_COLUMNS, logs, membership, settings);
     }
@@ -82,11 +80,6 @@ public final class CancelScopes extends RequestRows {
         }
     }
 
-    /** Withdraws the log of {@code site} through {@code timestamp}, for a close or disable of rules version 5. */
-    public void addOperatorCutoff(int scope, int site, long timestamp) {
-        raiseWatermark(scope, site, timestamp, site == localSite, 0);
-    }
-
     public long getWatermark(int scope, int site) {
         return table.get(scope, WATERMARKS + site);
     }
@@ -95,7 +88,10 @@ public final class CancelScopes extends RequestRows {
         return table.get(scope, LOCAL_WATERMARKS + site);
     }
 
-    /** Returns whether {@code scope}, which may be {@code NO_ROW}, withdraws {@code timestamp} in the log of {@code site}. */
+    /**
+     * Returns whether {@code scope}, which may be {@code NO_ROW}, withdraws {@code timestamp} in the log of
+     * {@code site}.
+     */
     public boolean coversEvent(int scope, int site, long timestamp, boolean onlyIfAcceptedHere) {
         return scope != NO_ROW
                 && (timestamp < table.get(scope, (onlyIfAcceptedHere ? LOCAL_WATERMARKS : WATERMARKS) + site)
@@ -114,7 +110,9 @@ public final class CancelScopes extends RequestRows {
         LOGGED_WITHDRAWALS.addEvent(table, scope, origin, logs.getLastIndex(origin), withdrawal);
     }
 
-    /** Returns the watermark of ACCOUNT_WITHDRAWN events in the log of {@code site}, or 0 if it has imported them all. */
+    /**
+     * Returns the watermark of ACCOUNT_WITHDRAWN events in the log of {@code site}, or 0 if it has imported them all.
+     */
     public long findUnacknowledgedWatermark(int scope, int site) {
         return LOGGED_WITHDRAWALS.findUnacknowledgedWatermark(table, scope, site, logs);
     }

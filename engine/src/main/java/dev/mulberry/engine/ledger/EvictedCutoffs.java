@@ -5,7 +5,10 @@ import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.StateStore;
 import java.util.concurrent.TimeUnit;
 
-/** The cut-offs of evicted {@link CancelScopes} in this site's log. The replacement of a covered order may still be on its way. */
+/**
+ * The cancel watermarks of evicted {@link CancelScopes} in this site's log. The replacement of a covered order may
+ * still be on its way.
+ */
 final class EvictedCutoffs {
     /** Two request timeouts of the client library: one for the cancel, and one for the replacement. */
     private static final long MAX_REPLACEMENT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(60);

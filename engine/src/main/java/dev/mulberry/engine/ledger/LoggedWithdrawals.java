@@ -8,7 +8,10 @@ import dev.mulberry.engine.site.OriginLogs;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.Table;
 
-/** The columns of {@link CancelScopes} that record a scope's ACCOUNT_WITHDRAWN events, so that they can be sent ahead of a backlog. */
+/**
+ * The columns of {@link CancelScopes} that record a scope's ACCOUNT_WITHDRAWN events, so that they can be sent ahead of
+ * a backlog.
+ */
 final class LoggedWithdrawals {
     /** By origin: the index of its last such event. */
     private final int indexColumns;

@@ -13,8 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Tells in constant time whether a mass cancel, a disable or the close has withdrawn a posting or a waiting order. Such a row
- * stays in its book until a sweep reaches it, and must not fill meanwhile.
+ * Tells in constant time whether a mass cancel, a disable or the close has withdrawn a posting or a waiting order. Such
+ * a row stays in its book until a sweep reaches it, and must not fill meanwhile.
  */
 public final class Withdrawals {
     public static final int FIRST_RULES_VERSION = 4;

@@ -6,7 +6,10 @@ import dev.mulberry.engine.site.Controls;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.state.RowQueue;
 
-/** The columns of a deferred cancel that tell how long it has waited. Only mass cancels of rules versions 4 and 5 use that. */
+/**
+ * The columns of a deferred cancel that tell how long it has waited. Only mass cancels of rules versions 4 and 5 use
+ * that.
+ */
 public final class DeferralAges {
     public static final int COLUMN_COUNT = 5;
 
@@ -73,7 +76,10 @@ public final class DeferralAges {
         return Math.max(clock.getLastTimestamp(), clock.getWallNanos());
     }
 
-    /** Never exceeds the advance of hybrid time, which stands still after clocks were set back. A higher age would spare earlier postings. */
+    /**
+     * Never exceeds the advance of hybrid time, which stands still after clocks were set back. A higher age would spare
+     * earlier postings.
+     */
     private long computeDeferralMillis(int row) {
         boolean precedesUpgrade = getCell(row, DEFERRAL_CLOCK) == 0;
         if (precedesUpgrade && clock.getUpgradeTimestamp() == 0) {

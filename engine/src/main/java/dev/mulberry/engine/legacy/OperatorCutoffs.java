@@ -184,6 +184,8 @@ public final class OperatorCutoffs {
 
     private void coverEvents(int change, int site, long throughTimestamp) {
         int scope = withdrawals.findOrCreateScope((int) changes.getFirstKey(change), ALL_INSTRUMENTS);
-        withdrawals.getScopes().addOperatorCutoff(scope, site, throughTimestamp);
+        withdrawals
+                .getScopes()
+                .raiseWatermark(scope, site, throughTimestamp, site == state.getLocalSite(), /* cancelId= */ 0);
     }
 }

@@ -12,9 +12,11 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Lets cancels overtake a backlog. While another site is behind, it is sent every pending cancel and mass cancel that it has not
- * acknowledged, outside the log and on the live connection, and cancels the targets at once. That is always safe,
- * and a lost message costs only time, since the cancel itself follows in the log.
+ * Lets cancels overtake a backlog. While another site is behind, it is sent every pending cancel and mass cancel that
+ * it has not acknowledged, outside the log and on the live connection, and cancels the targets at once. That is always
+ * safe, and a lost message costs only time, since the cancel itself follows in the log.
+ *
+ * <p>The receiver logs a mass cancel as its own. That event acknowledges it, so that later scans omit it.
  */
 final class CancelForwarder {
     private static final int SCAN_STEP_ROWS = 256;

@@ -17,7 +17,9 @@ import java.util.concurrent.TimeUnit;
 final class Rules5Forwarding {
     private final Set<Integer> accountIdsWithTombstones = new HashSet<>();
 
-    /** The accounts that stay in {@link #accountIdsWithTombstones} when the current scan of the pending cancels ends. */
+    /**
+     * The accounts that stay in {@link #accountIdsWithTombstones} when the current scan of the pending cancels ends.
+     */
     private final Set<Integer> rescannedAccountIds = new HashSet<>();
 
     /** Whether {@link #accountIdsWithTombstones} is complete. */

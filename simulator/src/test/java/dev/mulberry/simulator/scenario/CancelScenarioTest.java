@@ -39,8 +39,7 @@ class CancelScenarioTest extends Scenario {
     void reconnectionAfterManyMassCancelsOfAnotherSessionSparesLaterPostings() {
         startCluster();
         SimulatedClient idleDealer = connectDealer("a");
-        SimulatedClient activeDealer = simulation.connectAccount(idleDealer.getAccount(), "b");
-        activeDealer.setLastRequestId(1_000_000);
+        SimulatedClient activeDealer = connectSecondSession(idleDealer, "b");
         runForMillis(300);
         cancelAll(idleDealer);
         runForMillis(300);
@@ -59,8 +58,7 @@ class CancelScenarioTest extends Scenario {
     void moveToACutOffSiteEndsWhatWasPostedThereAndSparesWhatFollowsTheRepeat() {
         startCluster();
         SimulatedClient movingDealer = connectDealer("a");
-        SimulatedClient localDealer = simulation.connectAccount(movingDealer.getAccount(), "c");
-        localDealer.setLastRequestId(1_000_000);
+        SimulatedClient localDealer = connectSecondSession(movingDealer, "c");
         Fault cut = dropMessages(Links.around("c"));
         runForMillis(3000);
         postOffer(localDealer, 7);
@@ -83,8 +81,7 @@ class CancelScenarioTest extends Scenario {
     void massCancelThatIsDeferredAcrossAFailoverSparesLaterPostings() {
         startCluster();
         SimulatedClient dealer = connectDealer("c");
-        SimulatedClient remoteDealer = simulation.connectAccount(dealer.getAccount(), "a");
-        remoteDealer.setLastRequestId(1_000_000);
+        SimulatedClient remoteDealer = connectSecondSession(dealer, "a");
         runForMillis(300);
         postOffer(remoteDealer, 7);
         simulation.getNodes("c").forEach(node -> node.getClock().setOffset(Duration.ofSeconds(2)));
@@ -106,8 +103,7 @@ class CancelScenarioTest extends Scenario {
     void massCancelsOfASiteThatMayNotStampStopFillsAtTheOthers() {
         startCluster();
         SimulatedClient dealer = connectDealer("c");
-        SimulatedClient remoteDealer = simulation.connectAccount(dealer.getAccount(), "a");
-        remoteDealer.setLastRequestId(1_000_000);
+        SimulatedClient remoteDealer = connectSecondSession(dealer, "a");
         SimulatedClient trader = connectTrader("b");
         simulation.getNodes("c").forEach(node -> node.getClock().setOffset(Duration.ofSeconds(2)));
         runForMillis(10_000);
@@ -130,8 +126,7 @@ class CancelScenarioTest extends Scenario {
     void healEndsWhatAnotherSessionPostedAtTheCutOffSite() {
         startCluster();
         SimulatedClient dealer = connectDealer("a");
-        SimulatedClient cutOffDealer = simulation.connectAccount(dealer.getAccount(), "c");
-        cutOffDealer.setLastRequestId(1_000_000);
+        SimulatedClient cutOffDealer = connectSecondSession(dealer, "c");
         Fault cut = dropMessages(Links.around("c"));
         runForMillis(3000);
         cancelAll(dealer);
@@ -171,8 +166,7 @@ class CancelScenarioTest extends Scenario {
         startCluster();
         SimulatedClient dealer = connectDealer("a");
         SimulatedClient trader = connectTrader("a");
-        SimulatedClient remoteDealer = simulation.connectAccount(dealer.getAccount(), "c");
-        remoteDealer.setLastRequestId(1_000_000);
+        SimulatedClient remoteDealer = connectSecondSession(dealer, "c");
         runForMillis(300);
         dropMessages(Links.oneWay("a", "c")
                 .or(Links.oneWay("b", "c"))
@@ -211,6 +205,13 @@ class CancelScenarioTest extends Scenario {
 
         assertThat(getEngine("b").getCutoffIndex(SITE_C, 0)).isNotEqualTo(ShardEngine.NO_CUTOFF);
         assertThat(buyLocally(trader, 1)).isZero();
+    }
+
+    /** Connects another process of the account of {@code client}, with request ids of its own. */
+    private SimulatedClient connectSecondSession(SimulatedClient client, String site) {
+        SimulatedClient session = simulation.connectAccount(client.getAccount(), site);
+        session.setLastRequestId(1_000_000);
+        return session;
     }
 
     private TrackedRequest<MassCancel> cancelAll(SimulatedClient dealer) {
