@@ -277,8 +277,12 @@ public final class Simulation {
     }
 
     private SimulatedClient connectClient(AccountRole role, String siteName) {
-        long number =
-                1 + clients.stream().filter(client -> client.getRole() == role).count();
+        long number = 1
+                + clients.stream()
+                        .filter(client -> client.getRole() == role)
+                        .map(SimulatedClient::getAccount)
+                        .distinct()
+                        .count();
         Account account = Objects.requireNonNull(
                 referenceData.findAccount(Operator.formatAccountName(role, number)), "all accounts are in use");
         return connectAccount(account, siteName);

@@ -110,6 +110,10 @@ public final class Checkers {
         return massCancelChecker;
     }
 
+    DeadlineChecker getDeadlineChecker() {
+        return deadlineChecker;
+    }
+
     RequestChecker getRequestChecker() {
         return requestChecker;
     }

@@ -8,6 +8,7 @@ import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.site.ShardClock;
+import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.TimeInForce;
 import dev.mulberry.simulator.runtime.Violation;
 import java.util.HashMap;
@@ -17,7 +18,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntToLongFunction;
 
-/** Checks, in true time, that no fill is stamped after its order's quota wait or its posting's suspension timeout. */
+/** Checks, in true time, that no fill is stamped after its order's quota wait or its posting's suspension timeout, and no request starts after its expiry. */
 final class DeadlineChecker {
     /** The last attempt of an order may be this late. */
     private static final long MAX_TIMER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -28,6 +29,9 @@ final class DeadlineChecker {
     /** A search of at most this many postings is never paced. */
     private static final int MAX_UNPACED_POSTING_COUNT = 32;
 
+    /** The client's estimate of reference time and the leader's clock can each be 500 ms off. */
+    private static final long MAX_EXPIRY_ERROR_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     /** The longest transit after which a heartbeat still counts from its arrival. */
     private static final long MAX_TRANSIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -37,6 +41,7 @@ final class DeadlineChecker {
     private record LogIndex(int shard, int origin, int incarnation, long index) {}
 
     private final Map<RequestKey, Long> quotaWaitNanosByOrder = new HashMap<>();
+    private final Map<RequestKey, Long> expiryNanosByRequest = new HashMap<>();
     private final Map<RequestKey, Long> deadlineNanosByOrder = new HashMap<>();
     private final Map<RequestKey, CommittedEvent> postingsWithTimeout = new HashMap<>();
     private final Map<LogIndex, Long> commitNanosByIndex = new HashMap<>();
@@ -50,6 +55,16 @@ final class DeadlineChecker {
                     new RequestKey(tracked.getAccountId(), order.requestId()),
                     TimeUnit.MILLISECONDS.toNanos(order.quotaWaitMillis()));
         }
+    }
+
+    /** Records the true time at which the request timeout of a request that is sent with an age ends. */
+    void recordExpiry(RequestKey request, long trueWallNanos) {
+        expiryNanosByRequest.put(request, trueWallNanos);
+    }
+
+    /** An application's own resend has no expiry. */
+    void clearExpiry(RequestKey request) {
+        expiryNanosByRequest.computeIfPresent(request, (_, _) -> Long.MAX_VALUE);
     }
 
     /** Records a leader's clock before it proposes. An entry can commit long after it was stamped. */
@@ -68,6 +83,7 @@ final class DeadlineChecker {
             postingsWithTimeout.put(request, committed);
         }
         recordBookDepth(event);
+        checkExpiry(request, committed);
         if (rulesVersion < ShardClock.DEADLINE_RULES_VERSION) {
             return;
         }
@@ -87,13 +103,34 @@ final class DeadlineChecker {
         }
     }
 
-    private long getTrueStampNanos(CommittedEvent fill) {
+    private void checkExpiry(RequestKey request, CommittedEvent committed) {
+        Long expiryNanos = expiryNanosByRequest.get(request);
+        if (committed.event().getReason() == Reason.REQUEST_EXPIRED) {
+            require(expiryNanos != null, "request without an expiry is rejected as expired: %s", committed);
+            require(
+                    expiryNanos == null
+                            || expiryNanos == Long.MAX_VALUE
+                            || expiryNanos - getTrueStampNanos(committed) <= MAX_EXPIRY_ERROR_NANOS,
+                    "request is rejected before its expiry at %d: %s",
+                    expiryNanos,
+                    committed);
+        } else if (expiryNanos != null && RequestChecker.isStart(committed.event())) {
+            long lateNanos = getTrueStampNanos(committed) - expiryNanos;
+            require(
+                    lateNanos <= MAX_EXPIRY_ERROR_NANOS,
+                    "request starts %d ns after its expiry: %s",
+                    lateNanos,
+                    committed);
+        }
+    }
+
+    private long getTrueStampNanos(CommittedEvent committed) {
         Long trueNanos = trueNanosByWallReading.get(new WallReading(
-                fill.id().shard(),
-                fill.id().origin(),
-                HybridTimestamp.getPhysicalNanos(fill.event().getWallNanos())));
+                committed.id().shard(),
+                committed.id().origin(),
+                HybridTimestamp.getPhysicalNanos(committed.event().getWallNanos())));
         if (trueNanos == null) {
-            throw new Violation("no leader has read the wall time of " + fill);
+            throw new Violation("no leader has read the wall time of " + committed);
         }
         return trueNanos;
     }

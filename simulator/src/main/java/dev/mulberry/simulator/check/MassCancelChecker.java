@@ -54,7 +54,7 @@ final class MassCancelChecker {
         }
     }
 
-    /** @param isFromSender whether the session that first sent {@code massCancel} got this answer, so that its names preceded it */
+    /** @param isFromSender whether the session that first sent {@code massCancel} got this answer, and so had sent its names */
     void recordAcceptance(ViewKey view, RequestKey massCancel, int instrumentId, boolean isFromSender) {
         model.recordAcceptance(
                 view, new Scope(view.shard(), massCancel.accountId(), instrumentId), massCancel.requestId());

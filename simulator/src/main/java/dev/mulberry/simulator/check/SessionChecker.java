@@ -61,6 +61,8 @@ public final class SessionChecker implements SessionListener {
 
     private final Map<Long, TrackedRequest<?>> requestsById = new LinkedHashMap<>();
     private final List<ResendChecker> resendCheckers = new ArrayList<>();
+    private final List<CollisionChecker> collisionCheckers = new ArrayList<>();
+    private final Set<Request> repeatedMassCancels = new HashSet<>();
     private final Set<EventId> reportedIds = new HashSet<>();
 
     private final long[][] confirmedPositions = createPositionTable();
@@ -93,6 +95,7 @@ public final class SessionChecker implements SessionListener {
         TrackedRequest<R> tracked = new TrackedRequest<>(request, accountId, site, isSiteLost);
         recorder.recordOccurrence("client.requests", tracked);
         requestsById.put(request.requestId(), tracked);
+        checkers.getDeadlineChecker().clearExpiry(new RequestKey(accountId, request.requestId()));
         firstIdOfSession = firstIdOfSession == 0 ? request.requestId() : firstIdOfSession;
         checkers.recordRequest(tracked, firstIdOfSession);
         return tracked;
@@ -100,9 +103,36 @@ public final class SessionChecker implements SessionListener {
 
     /** Returns the listener for another session that resends {@code requests}. The client is then owed their outcomes too. */
     public ResendChecker trackResends(List<Request> requests) {
-        requests.forEach(request -> recorder.recordOccurrence("resend.requests", accountId, request));
+        for (Request request : requests) {
+            recorder.recordOccurrence("resend.requests", accountId, request);
+            checkers.getDeadlineChecker().clearExpiry(new RequestKey(accountId, request.requestId()));
+        }
         resendCheckers.add(new ResendChecker(recorder, requests, request -> checkers.isRemembered(accountId, request)));
         return resendCheckers.getLast();
+    }
+
+    /** Records that this session repeats {@code massCancel} of another session at {@code site}. It hears of an acceptance only after a move. */
+    public void trackRepeat(MassCancel massCancel, int site) {
+        TrackedRequest<MassCancel> tracked = new TrackedRequest<>(massCancel, accountId, site, logs.createLossTest());
+        recorder.recordOccurrence("client.mass_cancel_repeats", tracked);
+        tracked.markFinal(Reason.NONE);
+        repeatedMassCancels.add(massCancel);
+        requestsById.putIfAbsent(massCancel.requestId(), tracked);
+    }
+
+    /** Records that {@code request} must not start after {@code trueWallNanos}. */
+    public void trackExpiry(Request request, long trueWallNanos) {
+        recorder.recordOccurrence("client.requests_with_expiry", accountId, request.requestId(), trueWallNanos);
+        checkers.getDeadlineChecker().recordExpiry(new RequestKey(accountId, request.requestId()), trueWallNanos);
+    }
+
+    /** Returns the checker for other processes of this account that all send the id of {@code request} to {@code site}. */
+    public CollisionChecker trackCollision(Request request, int site) {
+        TrackedRequest<Request> tracked = new TrackedRequest<>(request, accountId, site, logs.createLossTest());
+        recorder.recordOccurrence("collision.requests", tracked);
+        checkers.recordRequest(tracked, /* firstIdOfSession= */ request.requestId());
+        collisionCheckers.add(new CollisionChecker(tracked, logs, recorder));
+        return collisionCheckers.getLast();
     }
 
     public void setReportObserver(Consumer<Report> observer) {
@@ -252,7 +282,7 @@ public final class SessionChecker implements SessionListener {
     @Override
     public void onMassCancelAccepted(Request request) {
         recorder.recordOccurrence("client.mass_cancels_accepted", accountId, request);
-        checkers.recordMassCancelAcceptance(connectedSite, accountId, request, /* isFromSender= */ true);
+        checkers.recordMassCancelAcceptance(connectedSite, accountId, request, !repeatedMassCancels.contains(request));
         getRequest(request.requestId()).markFinal(Reason.NONE);
     }
 
@@ -293,7 +323,10 @@ public final class SessionChecker implements SessionListener {
     Optional<String> findMissingDelivery(boolean expectsConfirmations) {
         Optional<String> missingOutcome = resendCheckers.stream()
                 .flatMap(checker -> checker.findMissingOutcome().stream())
-                .findFirst();
+                .findFirst()
+                .or(() -> collisionCheckers.stream()
+                        .flatMap(checker -> checker.findMissingOutcome().stream())
+                        .findFirst());
         if (missingOutcome.isPresent() || hasMissedReports) {
             return missingOutcome;
         }

@@ -5,6 +5,8 @@ import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.runtime.Fault;
+import dev.mulberry.simulator.runtime.Links;
+import dev.mulberry.simulator.runtime.Scheduler;
 import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.simulator.workload.Operator;
 import java.util.List;
@@ -13,6 +15,11 @@ import java.util.stream.Stream;
 
 /** Operator commands that disturb trading or move replicas while other faults go on. */
 record OperatorFaults(Simulation simulation, RandomChoices choices) {
+    private static final long MAX_STEP_DELAY_MILLIS = 1200;
+
+    /** A close or disable, and the command that ends it. */
+    private record Change(String command, String argument, String undoCommand, String undoArgument) {}
+
     /** Kinds that the cluster may refuse or leave in effect, and still has to work. */
     List<FaultKind> listKinds() {
         return List.of(
@@ -32,17 +39,11 @@ record OperatorFaults(Simulation simulation, RandomChoices choices) {
                                 choices.chooseElement(List.of(
                                         "",
                                         simulation.getInstruments().getFirst().symbol())))),
+                new FaultKind("close", () -> giveChange(choices.chooseSiteName(), chooseClose(), chooseId())),
                 new FaultKind(
-                        "close",
-                        () -> restrictTrading(
-                                "close", choices.chooseElement(List.of("", "cancel-postings")), "resume", "")),
-                new FaultKind(
-                        "account_disabled",
-                        () -> restrictTrading(
-                                "accounts.disable",
-                                "accounts.enable",
-                                Operator.formatAccountName(
-                                        choices.chooseElement(List.of(AccountRole.DEALER, AccountRole.TRADER)), 1))));
+                        "account_disabled", () -> giveChange(choices.chooseSiteName(), chooseDisable(), chooseId())),
+                new FaultKind("close_on_both_sides", () -> giveChangeOnBothSides(chooseClose())),
+                new FaultKind("disable_on_both_sides", () -> giveChangeOnBothSides(chooseDisable())));
     }
 
     Fault changePolicy() {
@@ -73,14 +74,67 @@ record OperatorFaults(Simulation simulation, RandomChoices choices) {
     }
 
     private Fault restrictTrading(String command, String undoCommand, String target) {
-        return restrictTrading(command, target, undoCommand, target);
+        Operator operator = simulation.getOperator(choices.chooseSiteName());
+        return createUndo(operator, operator.runCommand(command, target), undoCommand, target);
     }
 
-    private Fault restrictTrading(String command, String argument, String undoCommand, String undoArgument) {
-        Operator operator = simulation.getOperator(choices.chooseSiteName());
-        CompletableFuture<String> restriction = operator.runCommand(command, argument);
+    private Fault giveChange(String siteName, Change change, String id) {
+        Operator operator = simulation.getOperator(siteName);
+        return createUndo(
+                operator,
+                operator.runChange(change.command(), change.argument(), id),
+                change.undoCommand(),
+                change.undoArgument());
+    }
+
+    /** Partitions one site, and gives and ends {@code change} there and at any site, with one id or two. The heal skips later steps. */
+    private Fault giveChangeOnBothSides(Change change) {
+        String partitionedSite = choices.chooseSiteName();
+        String firstId = chooseId();
+        Fault partition = simulation.getNetwork().dropMessages(Links.around(partitionedSite));
+        List<Fault> sides = List.of(
+                scheduleChange(partitionedSite, change, firstId),
+                scheduleChange(
+                        choices.chooseSiteName(), change, choices.getRandom().nextInt(3) == 0 ? chooseId() : firstId));
         return () -> {
-            var _ = restriction.thenCompose(_ -> operator.runCommand(undoCommand, undoArgument));
+            partition.heal();
+            sides.forEach(Fault::heal);
+        };
+    }
+
+    /** Gives {@code change} after a delay and ends it after another. The result ends it at once, or keeps it from being given. */
+    private Fault scheduleChange(String siteName, Change change, String id) {
+        Scheduler scheduler = simulation.getCluster().getScheduler();
+        CompletableFuture<Void> end = new CompletableFuture<>();
+        scheduler.schedule(choices.chooseDuration(MAX_STEP_DELAY_MILLIS), () -> {
+            if (!end.isDone()) {
+                var _ = end.thenRun(giveChange(siteName, change, id)::heal);
+                scheduler.schedule(choices.chooseDuration(MAX_STEP_DELAY_MILLIS), () -> end.complete(null));
+            }
+        });
+        return () -> end.complete(null);
+    }
+
+    private Change chooseClose() {
+        return new Change("close", choices.chooseElement(List.of("", "cancel-postings")), "resume", "");
+    }
+
+    private Change chooseDisable() {
+        String accountName =
+                Operator.formatAccountName(choices.chooseElement(List.of(AccountRole.DEALER, AccountRole.TRADER)), 1);
+        return new Change("accounts.disable", accountName, "accounts.enable", accountName);
+    }
+
+    /** Returns no id, one that other faults use too, or a new one. */
+    private String chooseId() {
+        String newId = "id-" + choices.getRandom().nextInt(Integer.MAX_VALUE);
+        return choices.chooseElement(List.of("", "day-1", newId, newId));
+    }
+
+    private static Fault createUndo(
+            Operator operator, CompletableFuture<String> restriction, String command, String argument) {
+        return () -> {
+            var _ = restriction.thenCompose(_ -> operator.runCommand(command, argument));
         };
     }
 }

@@ -35,6 +35,8 @@ public record SeedRun(
 
     private static final int MAX_NODES_PER_SITE = 16;
     private static final List<Long> SECOND_PROCESS_IDS = List.of(1_000_000L, 1L << 48, Long.MAX_VALUE - 1_000_000);
+    private static final int SEEDS_PER_CROWDED_ACCOUNT = 6;
+    private static final int EXTRA_SESSION_COUNT = 9;
     private static final int SEEDS_PER_DEEP_BOOK = 20;
     private static final int SEEDS_PER_BUSY_CLUSTER = 3;
 
@@ -95,12 +97,18 @@ public record SeedRun(
         return replicaCount + (random.nextInt(4) == 0 ? random.nextInt(3) : 0);
     }
 
-    /** Gives a dealer and a trader a second session each, whose request ids are unrelated to those of the first. */
+    /** Gives a dealer and a trader a second session each, whose request ids are unrelated to those of the first, and sometimes that dealer more than a scope has slots. */
     private static void connectSecondProcesses(Simulation simulation, RandomChoices choices) {
         for (SimulatedClient first : List.copyOf(simulation.getClients().subList(0, 2))) {
             simulation
                     .connectAccount(first.getAccount(), choices.chooseSiteName())
                     .setLastRequestId(choices.chooseElement(SECOND_PROCESS_IDS));
+        }
+        int extraSessionCount = choices.getRandom().nextInt(SEEDS_PER_CROWDED_ACCOUNT) == 0 ? EXTRA_SESSION_COUNT : 0;
+        for (long number = 1; number <= extraSessionCount; number++) {
+            simulation
+                    .connectAccount(simulation.getClients().getFirst().getAccount(), choices.chooseSiteName())
+                    .setLastRequestId(number << Integer.SIZE);
         }
         // A session that starts later is not owed the reports of the other one's first requests.
         simulation

@@ -4,6 +4,7 @@ import dev.mulberry.client.session.Queries;
 import dev.mulberry.client.session.Query;
 import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.node.reference.ReferenceData;
+import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.simulator.check.OperatorCommands;
 import dev.mulberry.simulator.runtime.Cluster;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** An operator's session at one site. Commands are idempotent, so a failed one is repeated until it succeeds. */
@@ -68,6 +70,18 @@ public final class Operator {
         return runCommand(command, List.of(List.of(arguments)));
     }
 
+    /**
+     * Repeats a close or disable until it succeeds, or until the site refuses {@code id} because that change has ended there.
+     *
+     * @param id empty to let the site draw one for each attempt
+     */
+    public CompletableFuture<String> runChange(String command, String argument, String id) {
+        return runCommand(
+                command,
+                List.of(List.of(argument, id)),
+                failure -> String.valueOf(failure.getMessage()).contains("has already ended"));
+    }
+
     /** Sends the command once, and accepts a refusal. */
     public void tryCommand(String command, List<List<String>> rows) {
         var _ = driver.sendQuery(
@@ -85,23 +99,40 @@ public final class Operator {
     }
 
     private CompletableFuture<String> runCommand(String command, List<List<String>> rows) {
+        return runCommand(command, rows, _ -> false);
+    }
+
+    private CompletableFuture<String> runCommand(
+            String command, List<List<String>> rows, Predicate<Throwable> isFinal) {
         CompletableFuture<String> result = new CompletableFuture<>();
         pendingCommandCount++;
-        attemptCommand(command, rows, result);
+        attemptCommand(command, rows, isFinal, result);
         return result;
     }
 
-    private void attemptCommand(String command, List<List<String>> rows, CompletableFuture<String> result) {
+    private void attemptCommand(
+            String command, List<List<String>> rows, Predicate<Throwable> isFinal, CompletableFuture<String> result) {
+        cluster.getRecorder()
+                .recordOccurrence(
+                        "operator.attempts",
+                        NodeId.formatSiteName(site),
+                        command,
+                        rows.stream().limit(1).toList());
         Consumer<Boolean> outcomeRecorder = commands.beginAttempt(site, command, rows);
         var _ = driver.sendQuery(Queries.runOperatorCommand(command, rows)).whenComplete((answer, failure) -> {
             outcomeRecorder.accept(failure == null);
-            if (failure == null) {
-                cluster.getRecorder().recordOccurrence("operator." + command, answer);
+            if (failure == null || isFinal.test(failure)) {
+                String text = failure == null ? answer : failure.toString();
+                cluster.getRecorder()
+                        .recordOccurrence(
+                                failure == null ? "operator." + command : "operator.refusals",
+                                NodeId.formatSiteName(site),
+                                text);
                 pendingCommandCount--;
-                result.complete(answer);
+                result.complete(text);
             } else {
                 cluster.getRecorder().recordOccurrence("operator.retries", command, failure);
-                cluster.getScheduler().schedule(RETRY_INTERVAL, () -> attemptCommand(command, rows, result));
+                cluster.getScheduler().schedule(RETRY_INTERVAL, () -> attemptCommand(command, rows, isFinal, result));
             }
         });
     }

@@ -2,7 +2,6 @@ package dev.mulberry.simulator.workload;
 
 import dev.mulberry.client.model.Amend;
 import dev.mulberry.client.model.Cancel;
-import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Request;
@@ -21,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -29,11 +29,15 @@ import java.util.stream.IntStream;
  * Open-loop trading on thin books, so that quota runs short and amends and cancels race with fills. The seed picks the
  * rate, the sizes and the mix of requests.
  */
-public final class RandomWorkload {
+public final class RandomWorkload implements MassCancelWorkload.Trading {
     private static final int PRICE_LEVEL_COUNT = 3;
     private static final int RECENT_TARGET_COUNT = 8;
-    private static final int MAX_MASS_CANCEL_BURST_COUNT = 24;
-    private static final int[] MAX_MASS_CANCEL_GAPS_MILLIS = {0, 5, 50, 400};
+    private static final int MAX_LIFETIME_MILLIS = 1500;
+    private static final int[] MAX_COLLISION_GAPS_MILLIS = {1, 20, 500};
+
+    /** Far from the ids of every session. */
+    private static final long FIRST_COLLIDING_ID = 1L << 56;
+
     private static final long[] LOT_SIZES = {1, 1, 7, 1_000_000_000L};
     private static final int[] QUOTA_WAITS_MILLIS = {0, 250, 250, 1000};
     private static final TimeInForce[] TIMES_IN_FORCE = {
@@ -54,7 +58,11 @@ public final class RandomWorkload {
     private final int maxOrderLots;
     private final int updatePercent;
     private final double moveProbability;
-    private final double massCancelBurstProbability;
+    private final double massCancelProbability;
+    private final double expiryProbability;
+    private final double collisionProbability;
+    private final MassCancelWorkload massCancels;
+    private long nextCollidingId = FIRST_COLLIDING_ID;
     private boolean isRunning;
 
     public RandomWorkload(
@@ -72,7 +80,10 @@ public final class RandomWorkload {
         maxOrderLots = 10 << random.nextInt(5);
         updatePercent = random.nextInt(5, 60);
         moveProbability = random.nextBoolean() ? 0 : random.nextDouble(0.1);
-        massCancelBurstProbability = random.nextInt(3) == 0 ? random.nextDouble(0.5) : 0;
+        massCancelProbability = random.nextInt(3) == 0 ? 0.04 : 0.01;
+        expiryProbability = random.nextBoolean() ? 0 : random.nextDouble(0.3);
+        collisionProbability = random.nextInt(3) == 0 ? random.nextDouble(0.05) : 0;
+        massCancels = new MassCancelWorkload(scheduler, clients, this);
         clients.forEach(client -> client.setUsesCounterIds(random.nextBoolean()));
     }
 
@@ -83,6 +94,16 @@ public final class RandomWorkload {
 
     public void stop() {
         isRunning = false;
+    }
+
+    @Override
+    public boolean isRunning() {
+        return isRunning;
+    }
+
+    /** Has one client send more mass cancels than a shard remembers. */
+    public void sendMassCancelFlood() {
+        massCancels.sendFlood(clients.get(random.nextInt(clients.size())), instruments.getFirst());
     }
 
     /** Sends {@code requestCount} requests at once. */
@@ -121,14 +142,10 @@ public final class RandomWorkload {
             var _ = client.readBook(instrument);
         } else if (random.nextInt(60) == 0) {
             client.readStableHistory(instrument.shard());
-        } else if (random.nextInt(100) == 0) {
-            sendMassCancels(
-                    client,
-                    instrument,
-                    random.nextDouble() < massCancelBurstProbability
-                            ? random.nextInt(2, MAX_MASS_CANCEL_BURST_COUNT)
-                            : 1,
-                    MAX_MASS_CANCEL_GAPS_MILLIS[random.nextInt(MAX_MASS_CANCEL_GAPS_MILLIS.length)]);
+        } else if (random.nextDouble() < massCancelProbability) {
+            massCancels.sendMassCancels(client, instrument);
+        } else if (random.nextDouble() < collisionProbability) {
+            sendCollidingRequests(client, instrument);
         } else if (!targets.isEmpty() && random.nextInt(isDealer ? 100 : 300) < updatePercent) {
             int age = random.nextInt(Math.min(targets.size(), RECENT_TARGET_COUNT));
             client.send(id -> createUpdate(id, targets.get(targets.size() - 1 - age), isDealer));
@@ -137,30 +154,36 @@ public final class RandomWorkload {
         }
     }
 
-    /** Sends {@code massCancelCount} mass cancels, and between each two a posting or order that only the later one covers. */
-    private void sendMassCancels(SimulatedClient client, Instrument instrument, int massCancelCount, int maxGapMillis) {
-        client.send(id -> new MassCancel(id, random.nextBoolean() ? instrument : null));
-        if (massCancelCount > 1) {
-            sendPostOrOrder(client, instrument);
-            scheduler.schedule(Duration.ofMillis(random.nextInt(maxGapMillis + 1)), () -> {
-                if (isRunning) {
-                    sendMassCancels(client, instrument, massCancelCount - 1, maxGapMillis);
-                }
-            });
-        }
+    @Override
+    public void sendPostOrOrder(SimulatedClient client, Instrument instrument) {
+        LongFunction<Request> requestFactory = id -> createPostOrOrder(client, id, instrument);
+        TrackedRequest<Request> sent = random.nextDouble() < expiryProbability
+                ? client.sendWithExpiry(requestFactory, Duration.ofMillis(random.nextInt(1, MAX_LIFETIME_MILLIS)))
+                : client.send(requestFactory);
+        getTargets(client).add(new Target(instrument, sent.getRequest().requestId()));
     }
 
-    private void sendPostOrOrder(SimulatedClient client, Instrument instrument) {
-        TrackedRequest<Request> sent = client.send(id ->
-                client.getRole() == AccountRole.DEALER ? createPost(id, instrument) : createOrder(id, instrument));
-        getTargets(client).add(new Target(instrument, sent.getRequest().requestId()));
+    /** The checkers know one order for each id, so only postings differ. */
+    private void sendCollidingRequests(SimulatedClient client, Instrument instrument) {
+        long requestId = nextCollidingId++;
+        Request first = createPostOrOrder(client, requestId, instrument);
+        Request second = first instanceof Post && random.nextBoolean() ? createPost(requestId, instrument) : first;
+        int maxGapMillis = MAX_COLLISION_GAPS_MILLIS[random.nextInt(MAX_COLLISION_GAPS_MILLIS.length)];
+        client.sendFromCollidingProcesses(List.of(first, second), Duration.ofMillis(maxGapMillis));
+    }
+
+    private Request createPostOrOrder(SimulatedClient client, long requestId, Instrument instrument) {
+        return client.getRole() == AccountRole.DEALER
+                ? createPost(requestId, instrument)
+                : createOrder(requestId, instrument);
     }
 
     private List<Target> getTargets(SimulatedClient client) {
         return targetsByAccount.computeIfAbsent(client.getAccount(), _ -> new ArrayList<>());
     }
 
-    private void moveClient(SimulatedClient client) {
+    @Override
+    public void moveClient(SimulatedClient client) {
         List<String> siteNames = liveSiteNames.get();
         client.moveToSite(
                 siteNames.get(random.nextInt(siteNames.size())),

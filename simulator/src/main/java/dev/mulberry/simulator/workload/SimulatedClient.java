@@ -5,6 +5,7 @@ import dev.mulberry.client.model.Book;
 import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.Cursor;
 import dev.mulberry.client.model.HistoryQuery;
+import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Report;
@@ -17,13 +18,16 @@ import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.HistoryView;
 import dev.mulberry.protocol.Instrument;
+import dev.mulberry.simulator.check.CollisionChecker;
 import dev.mulberry.simulator.check.ResendChecker;
 import dev.mulberry.simulator.check.SessionChecker;
 import dev.mulberry.simulator.check.TrackedRequest;
 import dev.mulberry.simulator.runtime.Cluster;
 import dev.mulberry.simulator.runtime.Fault;
+import dev.mulberry.simulator.runtime.Scheduler;
 import dev.mulberry.simulator.runtime.SessionDriver;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -41,6 +45,9 @@ public final class SimulatedClient {
 
     private static final Duration RESEND_CHECK_INTERVAL = Duration.ofMillis(50);
 
+    /** The default of the client library. */
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
+
     private final ApplicationStore store = new ApplicationStore();
     private final Cluster cluster;
     private final Account account;
@@ -49,6 +56,7 @@ public final class SimulatedClient {
     private final Instrument defaultInstrument;
     private SessionDriver driver;
     private int site;
+    private long firstRequestId = 1;
     private long lastRequestId;
     private boolean usesCounterIds;
     private @Nullable TrackedRequest<?> lastRequest;
@@ -75,6 +83,7 @@ public final class SimulatedClient {
 
     /** Makes the session count its request ids from {@code requestId}, exclusive. */
     public void setLastRequestId(long requestId) {
+        firstRequestId = requestId + 1;
         lastRequestId = requestId;
     }
 
@@ -111,6 +120,51 @@ public final class SimulatedClient {
         lastRequest = tracked;
         store.addRequest(tracked);
         return tracked;
+    }
+
+    /** Sends a request that has only {@code lifetime} left of its request timeout, and must not start after that. */
+    <R extends Request> TrackedRequest<R> sendWithExpiry(LongFunction<R> requestFactory, Duration lifetime) {
+        TrackedRequest<R> tracked = checker.trackRequest(requestFactory.apply(++lastRequestId), site);
+        checker.trackExpiry(tracked.getRequest(), cluster.getScheduler().getWallNanos() + lifetime.toNanos());
+        getDriver().sendWithAge(tracked.getRequest(), REQUEST_TIMEOUT.minus(lifetime));
+        return tracked;
+    }
+
+    /** Returns an id that this session skips. */
+    long reserveRequestId() {
+        return ++lastRequestId;
+    }
+
+    /** Sends {@code massCancel}, whose id is from {@link #reserveRequestId}. */
+    void sendWithReservedId(MassCancel massCancel) {
+        checker.trackRequest(massCancel, site);
+        getDriver().sendRequest(massCancel);
+    }
+
+    /** Repeats another session's accepted {@code massCancel} if its id is lower, as the process that follows that one would. */
+    void repeatMassCancel(MassCancel massCancel) {
+        if (massCancel.requestId() < firstRequestId) {
+            checker.trackRepeat(massCancel, site);
+            getDriver().repeatMassCancel(massCancel);
+        }
+    }
+
+    /** Has one new process of this account send each of {@code requests}, which share a generated id, at most {@code maxGap} apart. */
+    void sendFromCollidingProcesses(List<Request> requests, Duration maxGap) {
+        CollisionChecker collisionChecker = checker.trackCollision(requests.getFirst(), site);
+        Scheduler scheduler = cluster.getScheduler();
+        List<SessionDriver> sessions = new ArrayList<>();
+        for (Request request : requests) {
+            CollisionChecker.Sender sender = collisionChecker.addSender();
+            SessionDriver session = new SessionDriver(cluster, site, account.name(), sender);
+            scheduler.schedule(Duration.ofNanos(scheduler.getRandom().nextLong(maxGap.toNanos())), () -> {
+                sender.recordSend(session.getSenderTag(), session::isAwaitingStart);
+                session.sendNewRequest(request);
+            });
+            sessions.add(session);
+        }
+        sessions.forEach(session -> scheduleClose(
+                session, () -> collisionChecker.findMissingOutcome().isEmpty()));
     }
 
     /** Sends a settled request again with its id, as a restarted application would. */
@@ -155,7 +209,8 @@ public final class SimulatedClient {
                 account.name(),
                 resendChecker,
                 store.chooseToken(cluster.getScheduler().getRandom()));
-        requests.forEach(session::sendRequest);
+        requests.forEach(
+                cluster.getScheduler().getRandom().nextBoolean() ? session::sendRequest : session::resendRequest);
         scheduleClose(
                 session,
                 () -> resendChecker.findMissingOutcome().isEmpty()
