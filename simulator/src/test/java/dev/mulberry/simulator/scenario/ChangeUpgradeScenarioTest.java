@@ -3,14 +3,17 @@ package dev.mulberry.simulator.scenario;
 import static dev.mulberry.engine.EntryWriter.MAX_RULES_VERSION;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.simulator.check.TrackedRequest;
 import dev.mulberry.simulator.runtime.Links;
+import dev.mulberry.simulator.runtime.Message;
 import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -132,6 +135,30 @@ class ChangeUpgradeScenarioTest extends OperatorScenario {
         runForMillis(5_000);
         assertThat(countCheckpoints()).containsOnly(0L);
         assertThat(getEngine("a").getPostingCount()).isEqualTo(2);
+    }
+
+    @Test
+    void checkpointWaitsUntilNoPostingIsHeld() {
+        SimulatedClient dealer = connectDealer("c");
+        SimulatedClient sessionWithLaterIds = simulation.connectAccount(dealer.getAccount(), "c");
+        sessionWithLaterIds.setLastRequestId(1_000);
+        Predicate<Message> eventBatches = Links.around("c").and(Scenario::isEventBatch);
+        dropMessages(eventBatches);
+        runForMillis(3_000);
+        postOffer(sessionWithLaterIds, 90);
+        dealer.send(MassCancel::ofAllInstruments);
+        runForMillis(1_000);
+
+        upgradeLastNode();
+        removeFaults();
+        dropMessages(eventBatches);
+        runForMillis(4_000);
+        assertThat(getEngine("c").getRulesVersion()).isEqualTo(MAX_RULES_VERSION);
+        assertThat(getEngine("c").hasHeldPostings()).isTrue();
+        assertThat(getCounter("c1", "checkpoints")).isZero();
+
+        healLinks();
+        assertThat(countCheckpoints()).containsOnly(1L);
     }
 
     private List<Long> countCheckpoints() {
