@@ -1,4 +1,4 @@
-# A site that resumes with frozen clocks stamps for a moment (open)
+# A site that resumes with frozen clocks stamps for a moment
 
 An independent tester (a model) measured up to 531 ms of stamping in 10 freezes.
 
@@ -14,7 +14,10 @@ In six freezes of a real one-node site, with an order every 20 ms, four stamped 
 packet reaches it after it resumes. Its memory, clock readings and inputs are the same in both. It must fill in the first run, so it stamps in the second. The same holds
 with healthy links until the first packet arrives. Only a round trip to another site or an NTP server before every batch would close that, and then a cut-off site could not fill at all.
 
+A follower's check or a lease does not help either. If a majority froze, its followers agree with the leader, and its leases have not aged. A late
+timestamp still exceeds every earlier one of its shard, and escrow does not depend on clocks, so it cannot oversell.
+
 **Tests.** `ClockMonitorTest.siteThatResumesWithFrozenClocksStopsOnTheFirstProbesOfTheOtherSites` and `TimeServiceTest`.
-`ClockMonitorTest.siteThatResumesWithFrozenClocksStampsNothing` is expected to fail.
+`siteThatResumesWithFrozenClocksStopsWithinOneProbeRoundAndStaysStopped` bounds the window, which the manual lists as a limit.
 
 **Cost.** 8 bytes per probe.

@@ -1,5 +1,7 @@
 # Former members waited for ever, or formed a second group
 
+**Replaced.** [Verified disks](../../decisions/verified-disks.md) removed this bug's cause, and the start counts with it. The rest describes release 0.6.0.
+
 **Found.** An independent tester (a model) replaced all of a site's nodes and started the former ones on old and empty disks. One
 alone waited for nodes that no longer existed. Three formed second groups, and an export lacked up to 500 of 700 accepted fills.
 

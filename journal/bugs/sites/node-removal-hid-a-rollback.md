@@ -1,5 +1,7 @@
 # Removing a node let a rolled-back site fill again
 
+**Replaced.** [Verified disks](../../decisions/verified-disks.md) removed this bug's cause, and the start counts with it. The rest describes release 0.6.0.
+
 **Found by.** An independent tester (a model). No release has the fault.
 
 **Symptom.** A site was restored from a backup that lacked one start, and `status` showed the rollback. After `node remove`, the site filled again:

@@ -1,5 +1,7 @@
 # A running node of other groups hid a rollback
 
+**Replaced.** [Verified disks](../../decisions/verified-disks.md) removed this bug's cause, and the start counts with it. The rest describes release 0.6.0.
+
 **Found by** reading the code, and confirmed in the simulator by a developer (a model).
 
 **Symptom.** In a site of four nodes, all replicas of a shard were restored from backups that lacked one start. The rollback check passed, so fills that had not left the site could be sold again. The fourth node had kept running, and:

@@ -1,5 +1,7 @@
 # A site whose disks are restored in turn stays rolled back
 
+**Replaced.** [Verified disks](../../decisions/verified-disks.md) removed this bug's cause, and the start counts with it. The rest describes release 0.6.0.
+
 **Open.** Found by an independent tester (a model), in two of two runs.
 
 **Symptom.** The operator restored the current disks of a rolled-back site one node at a time. `status` advised emptying the first two, and the

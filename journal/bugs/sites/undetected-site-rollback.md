@@ -1,5 +1,7 @@
 # A restored site sold its share twice
 
+**Replaced.** [Verified disks](../../decisions/verified-disks.md) removed this bug's cause, and the start counts with it. The rest describes release 0.6.0.
+
 **Found by** an independent tester (a model). A site was backed up, filled while it was cut off, and was restored. The rollback check passed, and the quantity could be sold again.
 
 **Cause.** The check compared only events, and none that the backup lacked had left the site.

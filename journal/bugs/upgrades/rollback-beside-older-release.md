@@ -1,5 +1,7 @@
 # A restore went undetected while the other sites ran 0.5.0
 
+**Replaced.** [Verified disks](../../decisions/verified-disks.md) removed this bug's cause, and the start counts with it. The rest describes release 0.6.0.
+
 **Found by.** An independent tester (a model). The first upgraded site was restored from its backup and upgraded again. It filled, but no instrument,
 secret or limit could be changed afterwards. No release has the fault.
 

@@ -21,11 +21,16 @@ import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Secrets;
+import dev.mulberry.server.config.ClusterConfiguration;
+import dev.mulberry.server.config.NodeConfiguration;
+import dev.mulberry.server.continuity.RuntimeDirectory;
+import dev.mulberry.server.monitoring.Readiness;
 import dev.mulberry.testbed.cluster.Fault;
 import dev.mulberry.testbed.cluster.LocalCluster;
 import dev.mulberry.testbed.cluster.LocalClusterOptions;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -176,6 +181,37 @@ class SiteCommandTest {
         assertThat(runCommand(1, close)).contains("has already ended");
         assertThat(runCommand(0, "changes")).contains("id case-17", "cancel postings, id " + close[close.length - 1]);
         assertThat(runCommand(1, "close", "--id", "")).contains("id must not be empty");
+    }
+
+    @Test
+    void rebootedSiteNamesItsAttestationAndResumesAfterIt() throws Exception {
+        ClusterConfiguration configuration = cluster.getConfiguration();
+        RuntimeDirectory records = new RuntimeDirectory(configuration.file().resolveSibling("runtime"));
+        List<NodeConfiguration> nodes = configuration.nodes().stream()
+                .filter(node -> node.getSite() == 2)
+                .toList();
+        for (NodeConfiguration node : nodes) {
+            cluster.applyFault(new Fault(Fault.Kind.REBOOT, node.getName()));
+            // The local cluster would attest a node that has no record at all.
+            records.openRecord(configuration, node).close();
+        }
+        nodes.forEach(node -> cluster.applyFault(new Fault(Fault.Kind.RESTART, node.getName())));
+        String advice = "run `mulberry site attest c`. Do not run it if";
+        for (NodeConfiguration node : nodes) {
+            Path logFile = configuration.file().resolveSibling("logs/" + node.getName() + ".log");
+            while (!Readiness.queryNode(node.addresses()).description().contains(advice)
+                    || !Files.readString(logFile).contains(advice)) {
+                Thread.sleep(100);
+            }
+        }
+        assertThat(runCommand(1, "status", "--site", "c")).contains(advice);
+        assertThat(runCommand(0, "site", "attest", "a")).contains("no replica on a1 waits");
+        cluster.applyFault(new Fault(Fault.Kind.PARTITION, "c"));
+
+        assertThat(runCommand(0, "site", "attest", "C")).contains("attested 3 replicas on c", "has a leader");
+
+        cluster.applyFault(new Fault(Fault.Kind.HEAL, "c"));
+        cluster.waitUntilReady(READY_TIMEOUT);
     }
 
     /** Runs a command that cannot reach site c. Returns the one that it prints, less what {@link #runCommand} adds. */

@@ -46,7 +46,8 @@ public final class VerifiedMajorityChecker implements HostListener {
 
     @Override
     public void onContinuityLost(SimulatedNode node) {
-        listReplicas(node).forEach(replica -> unverifiedSinceNanos.putIfAbsent(replica, getNowNanos()));
+        long sinceNanos = getNowNanos() + (node.hasRunningReplacedHost() ? CHECK_INTERVAL.toNanos() : 0);
+        listReplicas(node).forEach(replica -> unverifiedSinceNanos.putIfAbsent(replica, sinceNanos));
     }
 
     @Override
@@ -69,14 +70,16 @@ public final class VerifiedMajorityChecker implements HostListener {
     }
 
     private void checkRecoveries() {
+        // The process of a replaced host still answers for its node, at least until the next check.
+        cluster.getNodes().stream()
+                .filter(SimulatedNode::hasRunningReplacedHost)
+                .flatMap(node -> listReplicas(node).stream())
+                .forEach(replica -> unverifiedSinceNanos.replace(replica, getNowNanos() + CHECK_INTERVAL.toNanos()));
         List<Replica> recoveredReplicas = new ArrayList<>();
         for (Replica replica : pendingReplicas) {
             SimulatedNode node = cluster.getNode(replica.nodeId());
             if (hasCount(node, ATTESTATION_COUNTER)) {
                 unverifiedSinceNanos.remove(replica);
-            } else if (node.hasRunningReplacedHost()) {
-                // The earlier process still answers for the node, at most until the next check.
-                unverifiedSinceNanos.replace(replica, getNowNanos() + CHECK_INTERVAL.toNanos());
             }
             if (node.getRaftGroup(replica.group()).isRecovered()) {
                 recoveredReplicas.add(replica);

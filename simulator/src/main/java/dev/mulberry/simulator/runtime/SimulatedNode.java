@@ -259,7 +259,6 @@ public final class SimulatedNode {
     public ReplacedHost replaceHost() {
         NodeProcess frozen = Objects.requireNonNull(process, () -> this + " is not running");
         recordProcessEnd();
-        clearContinuityRecord();
         frozen.setPaused(true);
         frozen.markHostReplaced();
         process = null;
@@ -267,6 +266,7 @@ public final class SimulatedNode {
         List.copyOf(frozen.getClientLinks()).forEach(ClientLink::reset);
         replaceDisk(new MemoryFileSystem());
         replacedHosts.add(new ReplacedHost(frozen));
+        clearContinuityRecord();
         start();
         return replacedHosts.getLast();
     }

@@ -9,6 +9,9 @@ import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.NodeConfiguration;
 import dev.mulberry.server.monitoring.Readiness;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,16 +20,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Acts as the operator for one process that has started on its current data directory, but without a record. */
-record NodeAttester(ClusterConfiguration cluster, NodeConfiguration node, Process process) {
+record NodeAttester(ClusterConfiguration cluster, NodeConfiguration node, Process process, Path marker) {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeAttester.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
-    /** Attests the node whenever it asks for that, until it is ready or has exited. */
+    /** Attests the node whenever it asks for that, until it has exited or is ready, which deletes {@code marker}. */
     void attestUntilReady() {
         try {
             while (!process.waitFor(POLL_INTERVAL)) {
                 Readiness readiness = Readiness.queryNode(node.addresses());
                 if (readiness.ready()) {
+                    Files.deleteIfExists(marker);
                     return;
                 }
                 if (readiness.description().contains(AttestationAdvice.formatCommand(node.getSite()))) {
@@ -35,6 +39,8 @@ record NodeAttester(ClusterConfiguration cluster, NodeConfiguration node, Proces
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -43,6 +43,10 @@ final class NodeProcess {
     private final NodeConfiguration node;
     private final Path logFile;
     private final Path savedDirectory;
+
+    /** Exists from a start without a continuity record until the node is ready, even across runs of the cluster. */
+    private final Path attestationMarker;
+
     private long clockOffsetMillis;
     private String nextClassPath;
     private @Nullable String lastClassPath;
@@ -59,6 +63,7 @@ final class NodeProcess {
         this.node = node;
         this.logFile = cluster.file().resolveSibling("logs").resolve(node.getName() + ".log");
         this.savedDirectory = node.dataDirectory().resolveSibling(node.getName() + ".saved");
+        this.attestationMarker = node.dataDirectory().resolveSibling(node.getName() + ".unattested");
         this.clockOffsetMillis = options.getClockOffsetMillis(node.nodeId());
         this.nextClassPath = options.initialClassPath();
     }
@@ -98,10 +103,13 @@ final class NodeProcess {
                 Long.toString(clockOffsetMillis),
                 Boolean.toString(bootstrap));
         // The caller attests an upgraded node, as an operator does.
-        boolean mayAttest = !bootstrap
+        if (!bootstrap
                 && (lastClassPath == null || lastClassPath.equals(nextClassPath))
                 && !isDiskRestored
-                && !LocalClusterFile.getRuntimeDirectory(cluster, node).hasRecord(cluster, node);
+                && !LocalClusterFile.getRuntimeDirectory(cluster, node).hasRecord(cluster, node)) {
+            Files.createDirectories(attestationMarker.getParent());
+            Files.writeString(attestationMarker, "");
+        }
         // A node that restarts under load starts and warms up on its own CPUs, not on those of the others' log writers.
         List<Integer> previousCpus = CpuAffinity.getCurrentCpus();
         CpuAffinity.restrictCurrentThread(bootstrap ? previousCpus : node.cpus().loopCpus());
@@ -116,11 +124,13 @@ final class NodeProcess {
         } finally {
             CpuAffinity.restrictCurrentThread(previousCpus);
         }
-        if (mayAttest) {
+        if (Files.exists(attestationMarker)) {
             Thread.ofPlatform()
                     .name("attest-" + node.getName())
                     .daemon()
-                    .start(new NodeAttester(cluster, node, Objects.requireNonNull(process))::attestUntilReady);
+                    .start(
+                            new NodeAttester(cluster, node, Objects.requireNonNull(process), attestationMarker)
+                                    ::attestUntilReady);
         }
     }
 
@@ -198,6 +208,7 @@ final class NodeProcess {
         wipeDisk();
         copyDirectory(savedDirectory, node.dataDirectory());
         isDiskRestored = true;
+        Files.deleteIfExists(attestationMarker);
     }
 
     private static void copyDirectory(Path source, Path target) throws IOException {
