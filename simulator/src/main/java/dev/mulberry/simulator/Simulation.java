@@ -4,6 +4,7 @@ import static dev.mulberry.simulator.runtime.Violation.require;
 
 import dev.mulberry.client.model.Request;
 import dev.mulberry.client.session.MovePolicy;
+import dev.mulberry.client.session.SessionOptions;
 import dev.mulberry.node.reference.Account;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.reference.SecretHash;
@@ -39,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -290,9 +292,16 @@ public final class Simulation {
 
     /** Opens a session of {@code account}, which may have others. */
     public SimulatedClient connectAccount(Account account, String siteName) {
+        return connectAccount(account, siteName, UnaryOperator.identity());
+    }
+
+    /** Like the other overload, with {@code optionsChange} applied to the default options. */
+    public SimulatedClient connectAccount(
+            Account account, String siteName, UnaryOperator<SessionOptions> optionsChange) {
         SimulatedClient client = new SimulatedClient(
                 cluster,
                 account,
+                optionsChange.apply(SessionOptions.of(account.name(), Cluster.SECRET)),
                 siteName,
                 checkers.createSessionChecker(account.id()),
                 getInstruments().getFirst());

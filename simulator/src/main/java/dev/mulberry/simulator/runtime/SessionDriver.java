@@ -35,11 +35,13 @@ public final class SessionDriver {
     }
 
     public SessionDriver(Cluster cluster, int site, String account, SessionListener listener, ResumeToken token) {
+        this(cluster, site, SessionOptions.of(account, Cluster.SECRET).withResumeToken(token), listener);
+    }
+
+    public SessionDriver(Cluster cluster, int site, SessionOptions clientOptions, SessionListener listener) {
         this.cluster = cluster;
         scheduler = cluster.getScheduler();
-        SessionOptions options = SessionOptions.of(account, Cluster.SECRET)
-                .withConnectTimeout(Duration.ofHours(1))
-                .withResumeToken(token);
+        SessionOptions options = clientOptions.withConnectTimeout(Duration.ofHours(1));
         if (cluster.getSettings().nodeSettings().fastFailureDetection()) {
             options = options.withFailoverTimeout(Duration.ofMillis(80));
         }

@@ -5,6 +5,7 @@ import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.check.LotSizeChecker;
+import dev.mulberry.simulator.check.RepriceChecker;
 import dev.mulberry.simulator.runtime.Cluster;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Recorder;
@@ -118,6 +119,16 @@ public record SeedRun(
                         .forEach(instrument -> simulation.awaitResult(client.readBook(instrument))));
     }
 
+    private static void chooseDefaultSuspensionTimeout(Simulation simulation) {
+        RandomGenerator random = simulation.getCluster().getScheduler().getRandom();
+        if (random.nextInt(4) == 0) {
+            String dealer = simulation.getClients().getFirst().getAccount().name();
+            simulation.awaitResult(simulation
+                    .getOperator("a")
+                    .runCommand("accounts.limit", dealer, "", "", Integer.toString(random.nextInt(500, 2000))));
+        }
+    }
+
     private static void runRounds(Simulation simulation, boolean hasDeepBook) {
         for (String siteName : simulation.getLiveSiteNames()) {
             simulation.connectDealer(siteName);
@@ -133,11 +144,15 @@ public record SeedRun(
         RandomWorkload workload = new RandomWorkload(
                 scheduler, simulation.getClients(), simulation.getInstruments(), simulation::getLiveSiteNames);
         SimulatedSubscriber subscriber = connectSubscriber(simulation, new RandomChoices(simulation));
+        RepriceChecker repriceChecker = new RepriceChecker(simulation.getCommittedLogs());
+        simulation.getClients().forEach(client -> client.queryPendingSitesOfAmends(repriceChecker));
+        chooseDefaultSuspensionTimeout(simulation);
         int roundCount = scheduler.getRandom().nextInt(5) == 0 ? 2 : 1;
         for (int round = 0; round < roundCount; round++) {
             new FaultRound(simulation, workload, new RandomChoices(simulation)).runRound();
         }
         lotSizeChecker.checkEvents(simulation.getCommittedLogs());
+        repriceChecker.checkFills();
         subscriber.moveToAnySite();
         simulation.runUntilNone(subscriber::findMissingEvent);
     }

@@ -13,12 +13,15 @@ import dev.mulberry.client.model.Request;
 import dev.mulberry.client.session.MovePolicy;
 import dev.mulberry.client.session.Queries;
 import dev.mulberry.client.session.Query;
+import dev.mulberry.client.session.SessionOptions;
 import dev.mulberry.node.reference.Account;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.HistoryView;
 import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.ReportType;
 import dev.mulberry.simulator.check.CollisionChecker;
+import dev.mulberry.simulator.check.RepriceChecker;
 import dev.mulberry.simulator.check.ResendChecker;
 import dev.mulberry.simulator.check.SessionChecker;
 import dev.mulberry.simulator.check.TrackedRequest;
@@ -42,6 +45,7 @@ public final class SimulatedClient {
     public static final long DEFAULT_PRICE = 10_000_000_000L;
 
     private static final int BOOK_DEPTH = 5;
+    private static final int MAX_PENDING_SITES_DELAY_MILLIS = 140;
 
     private static final Duration RESEND_CHECK_INTERVAL = Duration.ofMillis(50);
 
@@ -54,6 +58,7 @@ public final class SimulatedClient {
     private final SessionChecker checker;
     private final IntFunction<SessionDriver> driverFactory;
     private final Instrument defaultInstrument;
+    private Consumer<Report> amendObserver = _ -> {};
     private SessionDriver driver;
     private int site;
     private long firstRequestId = 1;
@@ -62,19 +67,38 @@ public final class SimulatedClient {
     private @Nullable TrackedRequest<?> lastRequest;
 
     public SimulatedClient(
-            Cluster cluster, Account account, String siteName, SessionChecker checker, Instrument defaultInstrument) {
+            Cluster cluster,
+            Account account,
+            SessionOptions options,
+            String siteName,
+            SessionChecker checker,
+            Instrument defaultInstrument) {
         this.cluster = cluster;
         this.checker = checker;
         this.defaultInstrument = defaultInstrument;
         this.account = account;
         site = NodeId.parseSiteName(siteName);
-        driverFactory = siteId -> new SessionDriver(cluster, siteId, account.name(), checker);
+        driverFactory = siteId -> new SessionDriver(cluster, siteId, options, checker);
         driver = driverFactory.apply(site);
         checker.setReportObserver(report -> {
             if (!report.terminal() && !report.maker()) {
                 store.addToken(driver.getResumeToken());
+            } else if (report.type() == ReportType.AMENDED) {
+                amendObserver.accept(report);
             }
         });
+    }
+
+    /** Asks, up to two round trips after each amend, which sites lack it, and passes the answer to {@code repriceChecker}. */
+    public void queryPendingSitesOfAmends(RepriceChecker repriceChecker) {
+        Scheduler scheduler = cluster.getScheduler();
+        amendObserver = report -> scheduler.schedule(
+                Duration.ofMillis(scheduler.getRandom().nextInt(MAX_PENDING_SITES_DELAY_MILLIS)), () -> {
+                    var _ = getDriver()
+                            .sendQuery(
+                                    Queries.readPendingSites(report.eventId()),
+                                    sites -> repriceChecker.recordAnswer(report.eventId(), sites));
+                });
     }
 
     public Account getAccount() {
