@@ -319,8 +319,9 @@ final class PendingRequests {
         onDisconnected();
         repeatAcceptedCancels();
         table.listRequests().forEach(pending -> pending.acceptanceReported = false);
-        massCancels.onSiteChanged();
         abandonRequests(pending -> !pending.request.isCancel(), "the session moved to another site");
+        // Last, so that the abandoned requests count as those of the former site.
+        massCancels.onSiteChanged();
     }
 
     /** Sends every pending request on the new connection. */

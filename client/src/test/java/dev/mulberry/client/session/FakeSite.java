@@ -127,6 +127,7 @@ final class FakeSite implements Connector {
         final Listener listener;
         final FrameWriter output = new FrameWriter();
         final List<Long> withdrawnIds = new ArrayList<>();
+        final List<Long> idsWithdrawnAtAllSites = new ArrayList<>();
         final List<Long> massCancelAgesMillis = new ArrayList<>();
         final List<Long> senderIds = new ArrayList<>();
         final List<Integer> senderTags = new ArrayList<>();
@@ -298,8 +299,13 @@ final class FakeSite implements Connector {
                     massCancelAgesMillis.add(massCancel.ageMillis());
                     senderIds.add(massCancel.senderId());
                 }
-                case WithdrawRequestDecoder.TEMPLATE_ID ->
-                    withdrawnIds.add(frame.decode(new WithdrawRequestDecoder()).targetRequestId());
+                case WithdrawRequestDecoder.TEMPLATE_ID -> {
+                    WithdrawRequestDecoder withdrawal = frame.decode(new WithdrawRequestDecoder());
+                    withdrawnIds.add(withdrawal.targetRequestId());
+                    if (withdrawal.atAllSitesRaw() != 0) {
+                        idsWithdrawnAtAllSites.add(withdrawal.targetRequestId());
+                    }
+                }
                 case LimitReportsDecoder.TEMPLATE_ID ->
                     reportLimits.add(frame.decode(new LimitReportsDecoder()).limitBytes());
                 case RequestIdQueryDecoder.TEMPLATE_ID -> {

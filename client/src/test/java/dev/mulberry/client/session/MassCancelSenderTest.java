@@ -8,6 +8,7 @@ import dev.mulberry.client.model.Request;
 import dev.mulberry.protocol.BooleanType;
 import dev.mulberry.protocol.MassCancelAcceptedEncoder;
 import dev.mulberry.protocol.ReportType;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -108,6 +109,21 @@ class MassCancelSenderTest extends SessionFixture {
         acceptMassCancel(2, BooleanType.FALSE);
 
         assertEvents("RESTING 1", "accepted 2");
+    }
+
+    /** The application may resend it at the former site, as it would after any unknown outcome. */
+    @Test
+    void anUnsentOrderWhoseOutcomeAMoveMakesUnknownIsWithdrawnAtAllSites() {
+        Arrays.fill(site.nodeStates, FakeSite.NodeState.DOWN);
+        advanceMillis(20_000);
+        sendOrder(1);
+        sendRequest(MassCancel.ofAllInstruments(2));
+
+        core.moveToSite(siteB, MovePolicy.ACCEPT_OLDER_STATE);
+        advanceMillis(10);
+
+        assertEvents("OUTCOME_UNKNOWN 1");
+        assertThat(siteB.getActive().idsWithdrawnAtAllSites).containsOnly(1L);
     }
 
     @Test

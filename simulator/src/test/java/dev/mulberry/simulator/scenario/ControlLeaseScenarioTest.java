@@ -12,8 +12,11 @@ import dev.mulberry.node.control.ControlJson;
 import dev.mulberry.node.control.ControlLease;
 import dev.mulberry.node.control.NodeStatus;
 import dev.mulberry.node.control.codec.ChangeLogHeadDecoder;
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.LoopRole;
 import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.protocol.Instrument;
+import dev.mulberry.raft.RaftGroup;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.check.TrackedRequest;
 import dev.mulberry.simulator.runtime.ClusterSettings;
@@ -125,6 +128,21 @@ class ControlLeaseScenarioTest extends Scenario {
         assertThat(buyOne()).isZero();
         runCommand("a", "resume", "");
         assertThat(buyOne()).isOne();
+    }
+
+    @Test
+    void nodeThatHearsItsControlLeaderButGetsNoChangesHaltsItself() {
+        startSites(1);
+        dropMessages(Links.around("a4 a5 a6")
+                .and(message -> Address.getRole(message.destination()) == LoopRole.CONTROL
+                        && (isChangeBatch(message) || message.getSchemaId() == RaftGroup.SCHEMA_ID)));
+        assertThat(tryHalt("a").pendingSites()).containsExactly("a");
+
+        runForMillis(LEASE_MILLIS);
+
+        assertThat(buyOne()).isZero();
+        simulation.getNetwork().healAll();
+        runCommand("a", "resume", "");
     }
 
     @Test
