@@ -19,6 +19,8 @@ describes its own time. The [manual](../README.md#documentation) describes today
 | [When does quota move?](decisions/rebalancing.md) | Shares follow a forecast of each site's demand | Yes |
 | [Which replicated log?](decisions/own-replicated-log.md) | Our own Raft, with no I/O, threads or clock | Yes |
 | [May a restarted replica vote?](decisions/restart-rule.md) | Only after it has learnt what it may have forgotten | Yes |
+| [When may a restarted site trade?](decisions/verified-disks.md) | Once a majority of each group's disks are verified as current | Yes |
+| [What does a mass cancel end?](decisions/mass-cancel-on-arrival.md) | What each site accepted before it arrived there. It reads no clock | Yes |
 | [How do events cross sites?](decisions/log-shipping.md) | The receiver asks in every heartbeat, and backlogs are paced | Yes |
 | [Who ends a lost site's requests?](decisions/site-loss.md) | Every site follows the others' waiting orders, and a successor expires them | Yes |
 | [What is a clock 500 ms off from?](decisions/reference-time.md) | NTP servers, or else the median of the sites' medians | Yes |
@@ -37,11 +39,15 @@ describes its own time. The [manual](../README.md#documentation) describes today
 | [What bounds the engine's memory?](decisions/engine-memory.md) | Leaders limit the rows of a node and of an account | Yes |
 | [What does a cancel say of its target?](decisions/cancel-answers.md) | "Never ran" needs a logged check from all three sites | Yes |
 | [Can a posting stop without an event?](decisions/logged-cancels.md) | The receiver logs an early cancel as its own | Yes |
-| [What does a mass cancel cover?](decisions/mass-cancel.md) | What was stamped up to 1 s after it | Only before rules version 6 |
+| [What did a mass cancel cover at first?](decisions/mass-cancel.md) | What was stamped up to 1 s after it | Only before rules version 6 |
 | [How are many requests of one target kept?](decisions/pending-requests.md) | The second and later ones get keys of their own | Yes |
 | [How is an event encoded?](decisions/event-encoding.md) | A fixed header and varints, from one table | Yes |
+| [Whose copy of a request has run?](decisions/sender-tags.md) | Its first event has the sender's tag | Yes |
+| [What is a dealer promised in a partition?](decisions/dealers-in-a-partition.md) | Postings suspend by default, and the dealer is told which sites lack an amend | Yes |
 | **Sites and operators** | | |
 | [How does reference data spread?](decisions/control-plane.md) | As a set of changes with random ids, copied in log order | Yes |
+| [When are two closes one?](decisions/close-ids.md) | When they have one id | Yes |
+| [How is a site without a control majority halted?](decisions/control-lease.md) | Its shards halt themselves when a lease ends | Yes |
 | [Who made a change?](decisions/change-record.md) | A trailer on each change says so | Yes |
 | [How is a replaced site told from its predecessor?](decisions/site-identity.md) | An identity on disk, checked in the handshake | Yes |
 | [How is a replaced key refused?](decisions/replaced-keys.md) | By a list of revoked keys | Yes |
@@ -71,6 +77,7 @@ describes its own time. The [manual](../README.md#documentation) describes today
 | [Can a client skip the gateway's hop?](decisions/direct-to-leader.md) | With one session per leading node | Yes |
 | [What slows a report stream?](decisions/report-flow-control.md) | A byte limit that the client moves | Yes |
 | [How does the FIX gateway survive a crash?](decisions/fix-gateway.md) | One transaction for everything, with output held until its commit | Yes |
+| [What if a FIX order is resent?](decisions/fix-resends.md) | One with an unknown id is never placed | Yes |
 | [Which FIX session layer?](decisions/fix-sessions.md) | Our own, with QuickFIX/J's parser and dictionary | Yes |
 
 ## Measurements

@@ -31,6 +31,7 @@
 - [A site filled a posting after it had accepted the mass cancel](cancels/merge-overwrites-a-recent-mass-cancel.md)
 - [A posting is cancelled under the id of a mass cancel that preceded it](cancels/merged-mass-cancel-reports-wrong-id.md)
 - [A cancel outside a leader route was not relayed](cancels/off-route-cancel-was-not-relayed.md)
+- [An order that a move abandoned was withdrawn only at the new site](cancels/order-abandoned-by-a-move-was-withdrawn-locally.md)
 - [Another mass cancel at the heal ended a held posting](cancels/other-mass-cancel-ends-held-posting.md)
 - [Mass cancels during a cut got another dealer's cancels refused](cancels/pending-cancels-refused-other-cancels.md)
 - [One dealer's mass cancel during a cut stopped the others from posting](cancels/pending-cancels-refused-other-dealers.md)
@@ -64,6 +65,7 @@
 - [A book image was older than a report before it](clients/book-older-than-report.md)
 - [Cancelled book subscriptions counted against the limit](clients/book-subscription-leak.md)
 - [Closing a session silently ended the repeat of a cancel](clients/close-abandons-cancel-repeat.md)
+- [A session that connected while a shard was down missed its reports](clients/connect-without-a-shard.md)
 - [A gateway that was cut off from one leader refused its orders](clients/gateway-cut-from-one-leader.md)
 - [Padded queries exhausted a node's heap](clients/padded-queries.md)
 - [Queries were not retried](clients/query-retries.md)
@@ -78,7 +80,7 @@
 ## clocks
 
 - [A node that started with a bad clock reported nothing](clocks/bad-clock-at-start.md)
-- [A site that resumes with frozen clocks stamps for a moment (open)](clocks/frozen-clocks.md)
+- [A site that resumes with frozen clocks stamps for a moment](clocks/frozen-clocks.md)
 - [One imprecise and one silent NTP server stopped every site](clocks/imprecise-ntp-server.md)
 - [Clocks within 300 ms stopped a site that had no NTP servers](clocks/required-ntp-servers.md)
 
@@ -248,6 +250,7 @@
 - [A resent amend never ended if its final report was archived](requests/resent-amend-with-archived-answer.md)
 - [A resent cancel got CANCEL_PENDING and no final report](requests/resent-cancel-ignores-its-end.md)
 - [A resent cancel never ended if only its final report was archived](requests/resent-cancel-with-archived-end.md)
+- [A resolution omitted the fills of a posting's earlier run at another site](requests/resolution-missed-an-earlier-run.md)
 - [`cancelAndResolve` timed out on a long history](requests/slow-resolution.md)
 - [A repeat's answer "could not be read"](requests/unread-repeated-answer.md)
 

@@ -248,7 +248,7 @@
     <field name="price" id="5" type="price"/>
     <field name="quantity" id="6" type="int64" description="1 to 10^15"/>
     <field name="minQuantity" id="7" type="int64" description="Smallest fill; 0 for none"/>
-    <field name="suspendAfterSilenceMillis" id="8" type="int32" description="Suspend at a site that has lost contact with this one; 0 disables"/>
+    <field name="suspendAfterSilenceMillis" id="8" type="int32" description="Suspend at a site that has lost contact with this one; 0 for the account's or the session's default"/>
     <field name="replacedRequestId" id="20" type="int64" sinceVersion="4"
            description="A posting that was just cancelled, and whose time priority this one keeps if it has the same open terms; else 0 or omitted"/>
     <field name="senderTag" id="21" type="senderTag" sinceVersion="5"
