@@ -1,11 +1,13 @@
 package dev.mulberry.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Both survivors of a group of three must know that the third voter is down, whichever leads. Node 1 is the first leader. */
 class DownVoterTest {
@@ -49,7 +51,9 @@ class DownVoterTest {
 
     /** Node 2 cannot tell that its witness has failed, and that witness would let it recover alone from an old disk. */
     @Test
-    @ExpectedToFail
+    @ExpectedToFail(
+            value = "a replica has promised its witness to join no quorum without it",
+            withExceptions = MultipleFailuresError.class)
     void registeredReplicaCommitsWithTheReturningVoterAfterItsWitnessFails() {
         cluster.isolate(3);
         cluster.runForMillis(32_000);
@@ -57,8 +61,9 @@ class DownVoterTest {
         cluster.healNetwork();
         cluster.runForMillis(5000);
 
-        assertThat(getNode(2).getStatus().awaitedNodeIds()).isEmpty();
-        assertThat(cluster.findLeader()).isPresent();
+        assertAll(
+                () -> assertThat(getNode(2).getStatus().awaitedNodeIds()).isEmpty(),
+                () -> assertThat(cluster.findLeader()).isPresent());
     }
 
     @Test

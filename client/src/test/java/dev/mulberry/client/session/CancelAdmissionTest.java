@@ -1,6 +1,7 @@
 package dev.mulberry.client.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.MassCancel;
@@ -11,6 +12,7 @@ import dev.mulberry.protocol.ReportType;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The library neither refuses a cancel nor drops one without notice. */
 class CancelAdmissionTest extends SessionFixture {
@@ -54,13 +56,15 @@ class CancelAdmissionTest extends SessionFixture {
     }
 
     @Test
-    @ExpectedToFail("A session keeps each unanswered cancel, and its memory is bounded")
+    @ExpectedToFail(
+            value = "A session keeps each unanswered cancel, and its memory is bounded",
+            withExceptions = MultipleFailuresError.class)
     void cancelIsSentAtTheLimitOfUnansweredCancels() {
         fillSessionWithCancels();
 
         sendRequest(new Cancel(200_000, BOND, 1));
 
-        assertThat(site.getActive().requestIds).endsWith(200_000L);
+        assertAll(() -> assertThat(site.getActive().requestIds).endsWith(200_000L));
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.mulberry.node.gateway;
 
 import static dev.mulberry.protocol.ReportType.FILL;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.mulberry.protocol.BookDecoder;
 import dev.mulberry.protocol.BookQueryEncoder;
@@ -17,6 +18,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** One account sends far too much, and another on the same gateway loop must not notice. */
 class FairnessTest extends VenueFixture {
@@ -100,7 +102,9 @@ class FairnessTest extends VenueFixture {
 
     /** An overloaded loop polls about twice a second, so a cancel must not wait for a poll per busy account. */
     @Test
-    @ExpectedToFail("all accounts whose input waits share about 1,000 requests per poll")
+    @ExpectedToFail(
+            value = "all accounts whose input waits share about 1,000 requests per poll",
+            withExceptions = MultipleFailuresError.class)
     void eachAccountWithWaitingInputGetsItsRowsInEveryPoll() {
         int pollCount = 3;
         List<FakeClient> clients = IntStream.rangeClosed(3, 62)
@@ -117,14 +121,16 @@ class FairnessTest extends VenueFixture {
 
         venue.runMillis(pollCount + 3);
 
-        assertThat(clients)
+        assertAll(() -> assertThat(clients)
                 .filteredOn(client -> client.getReportTypes().contains(ReportType.CANCEL_PENDING))
-                .hasSameSizeAs(clients);
+                .hasSameSizeAs(clients));
     }
 
     /** Ten polls take 5 s on a gateway loop that lacks the CPU time to read its sockets. */
     @Test
-    @ExpectedToFail("a connection's requests are handled in order, about 500 per poll")
+    @ExpectedToFail(
+            value = "a connection's requests are handled in order, about 500 per poll",
+            withExceptions = MultipleFailuresError.class)
     void aCancelOvertakesTheUnreadOrdersOfItsConnection() {
         flooder.sendTogether(() -> {
             LongStream.rangeClosed(1, 20_000).forEach(requestId -> flooder.buy(requestId, 0, 1));
@@ -133,7 +139,7 @@ class FairnessTest extends VenueFixture {
 
         venue.runMillis(10);
 
-        assertThat(flooder.getReportTypes()).contains(ReportType.CANCEL_PENDING);
+        assertAll(() -> assertThat(flooder.getReportTypes()).contains(ReportType.CANCEL_PENDING));
     }
 
     @Test

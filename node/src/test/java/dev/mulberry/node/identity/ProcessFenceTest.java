@@ -1,11 +1,13 @@
 package dev.mulberry.node.identity;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.mulberry.clock.TimeSource;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A node restarts after its wall clock was set back, so its peer remembers a higher generation. */
 class ProcessFenceTest implements TimeSource {
@@ -64,7 +66,9 @@ class ProcessFenceTest implements TimeSource {
 
     /** The process may have acknowledged entries, and cannot tell this table from a prompt one about a successor. */
     @Test
-    @ExpectedToFail
+    @ExpectedToFail(
+            value = "a generation table does not say how old it is",
+            withExceptions = MultipleFailuresError.class)
     void delayedTableDoesNotSupersedeAProcessWhoseFirstPeerHadForgottenItsPredecessor() {
         ProcessFence process = restartAfterClockStep();
         GenerationTable table = peer.getTable();
@@ -73,7 +77,7 @@ class ProcessFenceTest implements TimeSource {
 
         process.mergeTable(table);
 
-        assertThat(process.isLocalProcessSuperseded()).isFalse();
+        assertAll(() -> assertThat(process.isLocalProcessSuperseded()).isFalse());
     }
 
     @Override

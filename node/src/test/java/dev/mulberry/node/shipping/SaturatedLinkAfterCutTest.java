@@ -3,10 +3,12 @@ package dev.mulberry.node.shipping;
 import static dev.mulberry.node.shipping.ThreeSites.A;
 import static dev.mulberry.node.shipping.ThreeSites.B;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The link from a to b has too little bandwidth for a's log. The route through c is unlimited. */
 class SaturatedLinkAfterCutTest {
@@ -28,13 +30,15 @@ class SaturatedLinkAfterCutTest {
     }
 
     @Test
-    @ExpectedToFail("a site that counts as unreachable does not take its direct link for saturated")
+    @ExpectedToFail(
+            value = "a site that counts as unreachable does not take its direct link for saturated",
+            withExceptions = MultipleFailuresError.class)
     void backlogMovesToTheRelayAfterACut() {
         sites.network.isolateSite(B);
         runLoad(1_500);
         sites.network.healLinks();
 
-        assertLagIsBounded();
+        assertAll(() -> assertLagIsBounded());
     }
 
     private void assertLagIsBounded() {

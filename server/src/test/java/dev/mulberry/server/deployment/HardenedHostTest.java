@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.mulberry.server.JavaCommand;
 import dev.mulberry.storage.Compressor;
@@ -15,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Each process has a mount namespace of its own, in which it mounts volumes below the temporary directory. */
 class HardenedHostTest {
@@ -54,10 +56,13 @@ class HardenedHostTest {
     }
 
     @Test
-    @ExpectedToFail("The check of the data directory requires a writable archive")
+    @ExpectedToFail(
+            value = "The check of the data directory requires a writable archive",
+            withExceptions = MultipleFailuresError.class)
     void startsAlthoughItsArchiveHasBecomeReadOnly() throws Exception {
-        assertThat(startNodeAfter("mkdir data/archive && mount -t tmpfs -o ro none data/archive"))
-                .endsWith("started");
+        String output = startNodeAfter("mkdir data/archive && mount -t tmpfs -o ro none data/archive");
+
+        assertAll(() -> assertThat(output).endsWith("started"));
     }
 
     @Test
