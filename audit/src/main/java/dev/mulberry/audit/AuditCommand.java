@@ -92,7 +92,7 @@ public final class AuditCommand implements Callable<Integer> {
             split = ",",
             paramLabel = "NAME",
             description =
-                    "Also audit these: limits, disconnects, fix, retention, stalls, export, instruments, placement, closes.")
+                    "Also audit these: limits, disconnects, fix, retention, stalls, export, instruments, placement, closes, senders.")
     private Set<Feature> features = new HashSet<>();
 
     @Option(
@@ -304,6 +304,10 @@ public final class AuditCommand implements Callable<Integer> {
         }
         if (features.contains(Feature.EXPORT)) {
             run.startExports(directory, duration);
+        }
+        if (features.contains(Feature.SENDERS)) {
+            run.getRecorder()
+                    .startSenders(duration, /* usesExpiry= */ previousRelease == null && clientRelease == null);
         }
         if (features.contains(Feature.CLOSES)) {
             run.getRecorder().startCloseCycle(duration);

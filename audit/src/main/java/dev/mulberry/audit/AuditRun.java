@@ -107,6 +107,11 @@ final class AuditRun implements AutoCloseable {
         }
         recorder.finishLoad(liveSites);
         instrumentRecord = instrumentLoad == null ? null : instrumentLoad.finishLoad(liveSites.getFirst());
+        if (instrumentRecord != null) {
+            recorder.getIncidents()
+                    .delistedInstrumentIds()
+                    .add(instrumentRecord.instrument().id());
+        }
         ExportRecord exported = export == null ? null : export.finishSeries(liveSites);
         if (exported != null) {
             findings.checkExportFiles(exported);

@@ -10,5 +10,6 @@ enum Feature {
     EXPORT,
     INSTRUMENTS,
     PLACEMENT,
-    CLOSES
+    CLOSES,
+    SENDERS
 }

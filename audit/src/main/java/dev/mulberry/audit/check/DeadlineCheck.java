@@ -14,7 +14,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Compares the time of each fill, within the bounds of {@link EventTimes}, with its order's quota wait and its posting's suspension timeout. */
+/** Compares the time of each fill, within the bounds of {@link EventTimes}, with its order's quota wait and its posting's suspension timeout, and that of each first event with its expiry. */
 final class DeadlineCheck {
     /** The last attempt of an order may be this late. */
     private static final long MAX_TIMER_DELAY_MILLIS = 100;
@@ -24,6 +24,9 @@ final class DeadlineCheck {
 
     /** A search of at most this many postings is never paced. */
     private static final int MAX_UNPACED_POSTING_COUNT = 32;
+
+    /** The client's estimate of reference time and the leader's clock can each be 500 ms off. */
+    private static final long MAX_EXPIRY_ERROR_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** The longest transit after which a heartbeat still counts from its arrival. */
     private static final long MAX_TRANSIT_MILLIS = 100;
@@ -47,7 +50,7 @@ final class DeadlineCheck {
         this.tracesById = tracesById;
     }
 
-    void checkFills() {
+    void checkDeadlines() {
         for (HistoryEvent event : shard.history()) {
             eventsByIndex.put(
                     new LogIndex(
@@ -57,6 +60,7 @@ final class DeadlineCheck {
         }
         for (HistoryEvent event : shard.history()) {
             recordBookDepth(event);
+            checkExpiry(event);
             if (event.type().equals("POSTED") || event.type().equals("ORDER_QUEUED")) {
                 startsByRequest.put(PostingId.ofRequest(event), event);
             } else if (event.type().equals("IMPORTED")) {
@@ -84,6 +88,20 @@ final class DeadlineCheck {
 
     private Set<PostingId> getLivePostings(HistoryEvent event) {
         return livePostingsByInstrument.computeIfAbsent(event.book().instrumentId(), _ -> new HashSet<>());
+    }
+
+    /** The application's own resend has no expiry. */
+    private void checkExpiry(HistoryEvent event) {
+        Long expiryWallNanos = shard.incidents().expiryWallNanosById().get(event.requestId());
+        if (expiryWallNanos != null
+                && event.type().equals("POSTED")
+                && findRequest(event) != null
+                && RequestTrace.getTrace(tracesById, event.requestId()).copies().size() == 1) {
+            findings.verifyRule(
+                    Rule.POSTING_STARTS_BEFORE_EXPIRY,
+                    times.getEarliestNanos(event) - expiryWallNanos <= MAX_EXPIRY_ERROR_NANOS,
+                    () -> event + " follows its expiry at " + expiryWallNanos);
+        }
     }
 
     private void checkQuotaWait(HistoryEvent fill) {

@@ -46,17 +46,17 @@ public final class Findings {
         new AnswerCheck(shard, this).checkAnswers(tracesById.values());
         PostingCheck.checkPostings(shard, this, tracesById);
         EventTimes times = new EventTimes(shard.history(), tracesById.values());
-        new DeadlineCheck(shard, this, tracesById, times).checkFills();
-        MassCancelCheck.checkAges(shard.history(), this, tracesById);
-        MassCancelCheck.checkDeferrals(shard, this, tracesById);
-        EarlyCopyCheck.checkCopies(shard, this, tracesById);
-        new OperatorCheck(this).checkCloses(shard.history(), tracesById);
+        new DeadlineCheck(shard, this, tracesById, times).checkDeadlines();
+        MassCancelModel massCancels = new MassCancelModel(shard.history());
+        MassCancelCheck.checkAcceptances(shard, massCancels, this);
+        Closes closes = new Closes(shard.history());
+        new CloseCheck(shard, closes, this).checkCloses(tracesById.values());
         Set<Integer> haltedInstrumentIds = shard.findHaltedInstrumentIds();
-        new ReasonCheck(shard, haltedInstrumentIds, this).checkReasons(tracesById.values());
+        new ReasonCheck(shard, haltedInstrumentIds, closes, this).checkReasons(tracesById.values());
         Shortages shortages = new Shortages(tracesById, haltedInstrumentIds);
         IntStream.range(0, Protocol.MAX_SITE_COUNT)
                 .parallel()
-                .forEach(site -> checkSiteEvents(site, shard, shortages, times));
+                .forEach(site -> checkSiteEvents(site, shard, shortages, times, massCancels));
         LostOrderCheck lostOrderCheck = new LostOrderCheck(shard, this, tracesById);
         for (SessionLog session : shard.sessions()) {
             new SessionCheck(shard, this, session).checkSession();
@@ -130,17 +130,19 @@ public final class Findings {
         }
     }
 
-    private void checkSiteEvents(int site, ShardRecord shard, Shortages shortages, EventTimes times) {
+    private void checkSiteEvents(
+            int site, ShardRecord shard, Shortages shortages, EventTimes times, MassCancelModel massCancels) {
         List<HistoryEvent> history = shard.history();
-        CancelTimes cancelTimes = new CancelTimes(site, history, times);
+        MassCancelCheck massCancelCheck = new MassCancelCheck(site, shard, massCancels, this);
+        CancelTimes cancelTimes = new CancelTimes(site, history, times, massCancels, massCancelCheck);
         SiteReplay.replayHistory(
                 history,
                 site,
                 List.of(
+                        massCancelCheck,
                         new PriorityCheck(site, cancelTimes, shortages, this),
                         new SoldOutCheck(site, cancelTimes, shortages, this),
-                        new QuotaReachCheck(site, shard, this),
-                        new MassCancelCheck(site, history, this)));
+                        new QuotaReachCheck(site, shard, this)));
     }
 
     private Tally getTally(Rule rule) {

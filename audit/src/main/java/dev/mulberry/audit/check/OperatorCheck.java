@@ -3,13 +3,8 @@ package dev.mulberry.audit.check;
 import dev.mulberry.audit.record.ExportRecord;
 import dev.mulberry.audit.record.ExportRecord.Row;
 import dev.mulberry.audit.record.HistoryEvent;
-import dev.mulberry.audit.record.Observation.Received;
 import dev.mulberry.audit.record.PlacementStep;
-import dev.mulberry.client.model.Report;
-import dev.mulberry.protocol.LogPosition;
-import dev.mulberry.protocol.ReportType;
 import java.util.List;
-import java.util.Map;
 
 /** Checks the results of operator commands against docs/administration.md, docs/history.md and docs/placement.md. */
 final class OperatorCheck {
@@ -31,14 +26,6 @@ final class OperatorCheck {
             Row expected = Row.of(history.get(index));
             Row actual = offset + index < rows.size() ? rows.get(offset + index) : null;
             findings.verifyRule(rule, expected.equals(actual), () -> actual + ", expected " + expected);
-        }
-    }
-
-    void checkCloses(List<HistoryEvent> history, Map<Long, RequestTrace> tracesById) {
-        for (HistoryEvent event : history) {
-            if (event.type().equals("VENUE_CLOSED")) {
-                tracesById.values().forEach(trace -> checkOrderAtClose(trace, event));
-            }
         }
     }
 
@@ -66,26 +53,5 @@ final class OperatorCheck {
             case UNDRAIN, ADD -> step.leaderCount() > 0;
         };
         findings.verifyRule(Rule.PLACEMENT_REACHES_GOAL, step.command().hasSucceeded() && goalReached, step::toString);
-    }
-
-    private void checkOrderAtClose(RequestTrace trace, HistoryEvent close) {
-        if (trace.reports().stream().noneMatch(received -> isRestingBefore(received.report(), close))) {
-            return;
-        }
-        List<Report> reports = trace.reports().stream().map(Received::report).toList();
-        boolean filledLater =
-                reports.stream().anyMatch(report -> report.isFill() && report.timestamp() > close.timestamp());
-        findings.verifyRule(
-                Rule.CLOSE_ENDS_ORDERS,
-                !filledLater && reports.stream().anyMatch(Report::terminal),
-                () -> trace + " outlives " + close);
-    }
-
-    private static boolean isRestingBefore(Report report, HistoryEvent close) {
-        return report.type() == ReportType.RESTING
-                && report.eventId().origin() == close.eventId().origin()
-                && LogPosition.getIncarnation(report.eventId().position())
-                        == LogPosition.getIncarnation(close.eventId().position())
-                && report.timestamp() < close.timestamp();
     }
 }

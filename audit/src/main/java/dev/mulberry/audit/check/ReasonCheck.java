@@ -20,7 +20,7 @@ import java.util.Set;
 
 /**
  * Checks the reason of each refusal, and the type and fields of each report of an order, against docs/protocol.md. The recorder's
- * requests are all valid and permitted, and it sends none after the close.
+ * requests are all valid and permitted.
  */
 final class ReasonCheck {
     private final ShardRecord shard;
@@ -28,17 +28,13 @@ final class ReasonCheck {
     private final Findings findings;
     private final Set<Long> cancelTargetIds = new HashSet<>();
     private final Set<Integer> massCancelledInstrumentIds = new HashSet<>();
-    private final long closeTimestamp;
+    private final Closes closes;
 
-    ReasonCheck(ShardRecord shard, Set<Integer> haltedInstrumentIds, Findings findings) {
+    ReasonCheck(ShardRecord shard, Set<Integer> haltedInstrumentIds, Closes closes, Findings findings) {
         this.shard = shard;
         this.haltedInstrumentIds = haltedInstrumentIds;
         this.findings = findings;
-        closeTimestamp = shard.history().stream()
-                .filter(event -> event.type().equals("VENUE_CLOSED"))
-                .mapToLong(event -> event.timestamp())
-                .min()
-                .orElse(Long.MAX_VALUE);
+        this.closes = closes;
     }
 
     void checkReasons(Collection<RequestTrace> traces) {
@@ -53,26 +49,28 @@ final class ReasonCheck {
     }
 
     private void checkTrace(RequestTrace trace) {
-        trace.rejections().forEach(rejected -> checkRefusal(trace, rejected.reason()));
+        trace.rejections()
+                .forEach(rejected ->
+                        checkRefusal(trace, rejected.reason(), closes.mayHaveHaltedBy(rejected.wallNanos())));
         for (Received answer : trace.getAnswers()) {
             Report report = answer.report();
             if (report.type() == ReportType.REJECTED) {
-                checkRefusal(trace, report.reason());
+                checkRefusal(trace, report.reason(), closes.isVenueHaltedAt(report) || shard.isVoid(report.eventId()));
             } else if (trace.getRequest() instanceof Order order && !shard.isVoid(report.eventId())) {
                 findings.verifyRule(
                         Rule.ORDER_REPORT_IS_WELL_FORMED,
-                        hasFieldsOfOrder(report, order)
-                                && hasValidType(
-                                        report, order, trace.getFirstCopy().site()),
+                        hasFieldsOfOrder(report, order) && hasValidType(report, order, trace),
                         () -> report + " answers " + trace);
             }
         }
     }
 
-    private void checkRefusal(RequestTrace trace, Reason reason) {
+    private void checkRefusal(RequestTrace trace, Reason reason, boolean mayBeVenueHalted) {
         Request request = trace.getRequest();
         boolean isPossible = switch (reason) {
-            case HALTED -> !(request instanceof Amend) && haltedInstrumentIds.contains(getInstrumentId(request));
+            case HALTED ->
+                !(request instanceof Amend)
+                        && (mayBeVenueHalted || haltedInstrumentIds.contains(getInstrumentId(request)));
             case UNKNOWN_TARGET, STALE_AMEND -> request instanceof Amend;
             case TARGET_CLOSED ->
                 request instanceof Amend
@@ -82,6 +80,7 @@ final class ReasonCheck {
             case SITE_RETIRED -> trace.copies().stream().anyMatch(copy -> shard.wasRetired(copy.site()));
             // These have rules of their own.
             case RATE_LIMIT, QUANTITY_LIMIT, HISTORY_LOST -> true;
+            case REQUEST_EXPIRED -> shard.incidents().expiryWallNanosById().containsKey(request.requestId());
             // These describe a node's state at one moment, which the record does not show.
             case OVERLOADED,
                     DISK_FULL,
@@ -104,7 +103,7 @@ final class ReasonCheck {
                 && report.terminal() == (report.type() == ReportType.EXPIRED || report.remainingQuantity() == 0);
     }
 
-    private boolean hasValidType(Report report, Order order, int site) {
+    private boolean hasValidType(Report report, Order order, RequestTrace trace) {
         boolean isDayOrder = order.timeInForce() == TimeInForce.DAY;
         return switch (report.type()) {
             case FILL, QUEUED -> report.reason() == Reason.NONE;
@@ -113,9 +112,13 @@ final class ReasonCheck {
                 switch (report.reason()) {
                     case SOLD_OUT, NO_LOCAL_QUOTA, OVERLOADED -> !isDayOrder;
                     case HALTED ->
-                        report.timestamp() > closeTimestamp
-                                || (!isDayOrder && haltedInstrumentIds.contains(report.instrumentId()));
-                    case SITE_RETIRED -> shard.wasRetired(site);
+                        closes.findNextClose(trace.getAnswers().getFirst().report())
+                                        .filter(close -> close.timestamp() < report.timestamp())
+                                        .isPresent()
+                                || (!isDayOrder
+                                        && (closes.isVenueHaltedAt(report)
+                                                || haltedInstrumentIds.contains(report.instrumentId())));
+                    case SITE_RETIRED -> shard.wasRetired(trace.getFirstCopy().site());
                     case QUANTITY_LIMIT -> RequestCheck.getMinQuantity(order) > 1;
                     default -> false;
                 };

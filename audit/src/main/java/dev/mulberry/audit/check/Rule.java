@@ -75,12 +75,14 @@ public enum Rule {
     FINAL_CANCEL_IS_EXACT(4),
     /** Every mass cancel is in the end reported as accepted. */
     MASS_CANCEL_IS_ACKNOWLEDGED(4),
-    /** A site that has applied a mass cancel fills no posting or order that precedes it. */
+    /** A site that has applied a mass cancel fills no posting or order whose own site had not applied it. */
     MASS_CANCEL_IS_COMPLETE(4),
     /** Neither a mass cancel nor its repeat ends what a site accepted after it learnt of that mass cancel. */
     MASS_CANCEL_SPARES_LATER_ONES(4),
     /** An order that rests when its site logs a close fills no more, and ends. */
     CLOSE_ENDS_ORDERS(4),
+    /** Closes with one id run once at each site, and cancel no posting that a site accepted after that. */
+    CLOSE_RUNS_ONCE(4),
 
     /** The wall time of an event is within the clock bound of the interval between its request and its report. */
     CLOCK_WITHIN_BOUND(5),
@@ -108,6 +110,8 @@ public enum Rule {
     /** A site does not fill a posting while it lacks an event of the home that is older than the posting's suspension timeout. */
     FILL_WITHIN_SUSPENSION_TIMEOUT("matching"),
 
+    /** A posting that is sent with an age does not start after its request timeout. */
+    POSTING_STARTS_BEFORE_EXPIRY("senders"),
     /** No order above an account's maximum quantity runs, nor more through one node than its rate and burst allow. */
     LIMIT_IS_ENFORCED("limits"),
     /** No request is refused for a limit that its account does not have, or has not reached. */

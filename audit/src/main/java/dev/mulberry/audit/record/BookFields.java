@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param site the recipient of a transfer
  * @param ageMillis how long before this copy a mass cancel of rules version 5 was first accepted
+ * @param epoch the negative id of a close, or its number under rules version 5
  * @param senderId the session whose later mass cancels supersede this one
  */
 public record BookFields(
@@ -30,6 +31,7 @@ public record BookFields(
         long ageMillis,
         long priorityTimestamp,
         long senderId,
+        long epoch,
         int suspendAfterMillis,
         @Nullable List<Item> items) {
     /** The quantity of one posting in a transfer, park or release. */

@@ -1,15 +1,25 @@
 package dev.mulberry.audit.record;
 
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 
-/** The faults and operator commands that change what a rule demands. Any thread may add to the lists during the run. */
+/**
+ * The faults and operator commands that change what a rule demands. Any thread may add to them during the run.
+ *
+ * @param closeIds the id of each close, however many sites were given it
+ * @param expiryWallNanosById the end of the request timeout of each posting that was sent with an age
+ */
 public record Incidents(
         List<Retirement> retirements,
         List<Isolation> isolations,
         List<Halt> halts,
         List<Limit> limits,
-        List<SiteUpgrade> siteUpgrades) {
+        List<SiteUpgrade> siteUpgrades,
+        List<String> closeIds,
+        List<Integer> delistedInstrumentIds,
+        Map<Long, Long> expiryWallNanosById) {
     /** The end of one {@code incarnation} of {@code site}. */
     public record Retirement(int site, int incarnation) {}
 
@@ -31,6 +41,9 @@ public record Incidents(
                 new CopyOnWriteArrayList<>(),
                 new CopyOnWriteArrayList<>(),
                 new CopyOnWriteArrayList<>(),
-                new CopyOnWriteArrayList<>());
+                new CopyOnWriteArrayList<>(),
+                new CopyOnWriteArrayList<>(),
+                new CopyOnWriteArrayList<>(),
+                new ConcurrentHashMap<>());
     }
 }

@@ -1,5 +1,6 @@
 package dev.mulberry.audit.recorder;
 
+import dev.mulberry.audit.record.Incidents;
 import dev.mulberry.client.Administration;
 import dev.mulberry.client.Session;
 import java.time.Duration;
@@ -11,8 +12,8 @@ import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An operator who repeatedly closes the venue at one site, with or without its postings, and reopens it there. */
-record CloseCycle(List<Session> operatorsBySite, RandomGenerator random) {
+/** An operator who repeatedly closes the venue, with or without its postings, and reopens it. It gives each id at one or two sites. */
+record CloseCycle(List<Session> operatorsBySite, String idPrefix, Incidents incidents, RandomGenerator random) {
     private static final Logger LOG = LoggerFactory.getLogger(CloseCycle.class);
     private static final Duration TRADING_DURATION = Duration.ofSeconds(6);
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
@@ -23,20 +24,27 @@ record CloseCycle(List<Session> operatorsBySite, RandomGenerator random) {
                 System.nanoTime() + duration.minus(TRADING_DURATION).toNanos();
         while (System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(TRADING_DURATION);
-            Session operator = operatorsBySite.get(random.nextInt(operatorsBySite.size()));
-            // A command must be awaited, or it could run after a later one. So a site that is down gets only a query.
-            if (!hasSucceeded(operator.runOperatorCommand("node.status")
-                    .orTimeout(STATUS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))) {
-                continue;
+            String id = idPrefix + incidents.closeIds().size();
+            String option = random.nextBoolean() ? "cancel-postings" : "";
+            incidents.closeIds().add(id);
+            for (int site : random.ints(2, 0, operatorsBySite.size()).distinct().toArray()) {
+                closeAndReopenVenue(operatorsBySite.get(site), option, id);
             }
-            Administration administration = new Administration(operator);
-            boolean cancelPostings = random.nextBoolean();
-            if (hasSucceeded(administration.closeVenue(cancelPostings))) {
-                LOG.info("Closed the venue with cancelPostings={}", cancelPostings);
-            }
-            while (!hasSucceeded(administration.resumeTrading(""))) {
-                Thread.sleep(STATUS_TIMEOUT);
-            }
+        }
+    }
+
+    /** The second site refuses {@code id} if it has the first one's resume, and otherwise may be partitioned. */
+    private static void closeAndReopenVenue(Session operator, String option, String id) throws InterruptedException {
+        // A command must be awaited, or it could run after a later one. So a site that is down gets only a query.
+        if (!hasSucceeded(operator.runOperatorCommand("node.status")
+                .orTimeout(STATUS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))) {
+            return;
+        }
+        if (hasSucceeded(operator.runOperatorCommand("close", option, id))) {
+            LOG.info("Closed the venue with option '{}' and id {}", option, id);
+        }
+        while (!hasSucceeded(new Administration(operator).resumeTrading(""))) {
+            Thread.sleep(STATUS_TIMEOUT);
         }
     }
 

@@ -56,6 +56,8 @@ public final class Recorder implements AutoCloseable {
     /** One in this many shards has its stable history read during the faults. */
     private static final int FOLLOWED_SHARD_STRIDE = 16;
 
+    private static final List<Integer> SENDER_SESSION_COUNTS = List.of(2, 10);
+    private static final double SENDER_REQUESTS_PER_SECOND = 60;
     private static final long LIMITED_QUANTITY = 17;
     private static final long LIMITED_REQUESTS_PER_SECOND = 50;
 
@@ -224,8 +226,39 @@ public final class Recorder implements AutoCloseable {
         }
     }
 
+    /** Adds two dealers who send many mass cancels for two instruments. One has more sessions than a scope has slots. */
+    public void startSenders(Duration duration, boolean usesExpiry) {
+        List<Instrument> instruments = listInstruments(0);
+        List<Instrument> tradedInstruments = List.of(instruments.getFirst(), instruments.get(2));
+        for (int sessionCount : SENDER_SESSION_COUNTS) {
+            AccountDefinition account = new AccountDefinition(
+                    namePrefix + "senders-" + sessionCount, AccountRole.DEALER, Secrets.generateSecret());
+            new Administration(getOperatorSession(0))
+                    .loadAccounts(List.of(account))
+                    .join();
+            RequestGenerator generator = new RequestGenerator(AccountRole.DEALER, tradedInstruments, random.split());
+            generator.enableFrequentMassCancels();
+            List<RecordingSession> sessions = Stream.generate(
+                            () -> addSession(featureSessions, IsolatedMarket.createOptions(account), null, generator))
+                    .limit(sessionCount)
+                    .toList();
+            for (int index = 0; index < sessionCount; index++) {
+                sessions.get(index)
+                        .connectToSite(index % Protocol.MAX_SITE_COUNT)
+                        .join();
+            }
+            for (RecordingSession session : sessions) {
+                session.enableFrequentMoves();
+                if (usesExpiry) {
+                    session.enableExpiry(incidents.expiryWallNanosById());
+                }
+                session.startLoad(SENDER_REQUESTS_PER_SECOND / sessionCount, duration);
+            }
+        }
+    }
+
     public void startCloseCycle(Duration duration) {
-        CloseCycle cycle = new CloseCycle(operatorsBySite, random.split());
+        CloseCycle cycle = new CloseCycle(operatorsBySite, namePrefix, incidents, random.split());
         closeTask = executor.submit(() -> {
             cycle.runCycles(duration);
             return cycle;
@@ -287,7 +320,8 @@ public final class Recorder implements AutoCloseable {
         operatorClient.close();
     }
 
-    private static void closeAndReopenVenue(Administration administration) {
+    private void closeAndReopenVenue(Administration administration) {
+        incidents.closeIds().add("the final close");
         administration.closeVenue(/* cancelPostings= */ false).join();
         administration.resumeTrading("").join();
     }

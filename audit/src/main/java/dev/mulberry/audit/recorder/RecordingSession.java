@@ -66,6 +66,11 @@ final class RecordingSession implements SessionListener {
     /** A batch is one write, so fewer accounts at the same rate suit a network that is limited by packets per second. */
     private static final int MAX_BATCHES_PER_SECOND = 200;
 
+    private static final int MAX_LIFETIME_MILLIS = 1500;
+
+    /** The default of the client library. */
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
+
     private record RecentRequest(int site, Request request) {}
 
     private final MulberryClient client;
@@ -85,6 +90,8 @@ final class RecordingSession implements SessionListener {
     private final Set<Request> retriableSweeps = new HashSet<>();
 
     private @Nullable Session session;
+    private @Nullable Map<Long, Long> expiryWallNanosById;
+    private int movePercent = 3;
     private int site;
     private int disconnectedSeconds;
     private long lastReadId;
@@ -116,6 +123,16 @@ final class RecordingSession implements SessionListener {
             session = opened;
             return opened.getStreamStart();
         });
+    }
+
+    /** Call it before {@link #startLoad}. */
+    void enableFrequentMoves() {
+        movePercent = 14;
+    }
+
+    /** Sends each posting with little of its request timeout left, and records its end. Call it before {@link #startLoad}. */
+    void enableExpiry(Map<Long, Long> expiryWallNanosById) {
+        this.expiryWallNanosById = expiryWallNanosById;
     }
 
     /** Sends requests at a fixed rate for {@code duration}, whether or not they are answered. */
@@ -238,7 +255,14 @@ final class RecordingSession implements SessionListener {
             } else {
                 recentRequests.set(random.nextInt(MAX_RECENT_REQUEST_COUNT), recent);
             }
-            sendRequest(request);
+            if (expiryWallNanosById != null && request instanceof Post) {
+                Duration lifetime = Duration.ofMillis(random.nextInt(1, MAX_LIFETIME_MILLIS));
+                recordRequest(request);
+                getSession().sendWithAge(request, REQUEST_TIMEOUT.minus(lifetime));
+                expiryWallNanosById.put(request.requestId(), Observation.readWallNanos() + lifetime.toNanos());
+            } else {
+                sendRequest(request);
+            }
         }
     }
 
@@ -256,7 +280,7 @@ final class RecordingSession implements SessionListener {
                 restarting = true;
                 observationsByShard.forEach(observations -> observations.add(new Restarted()));
                 getSession().close();
-            } else if (percent < 4) {
+            } else if (percent <= movePercent) {
                 moveToOtherSite();
                 readState(recent.request());
             } else if (percent < 15) {

@@ -45,6 +45,8 @@ final class RequestGenerator {
     /** The account's most recent postings or DAY orders, newest first. */
     private final List<Target> targets = new ArrayList<>();
 
+    private boolean hasFrequentMassCancels;
+
     private record Target(long requestId, Instrument instrument, long quantity) {}
 
     RequestGenerator(AccountRole role, List<Instrument> instruments, RandomGenerator random) {
@@ -65,6 +67,11 @@ final class RequestGenerator {
                 0,
                 TimeInForce.DAY,
                 Protocol.DEFAULT_QUOTA_WAIT_MILLIS);
+    }
+
+    /** Makes one in four cancels a mass cancel, and all their ids generated ones, so that each has its session's sender id. */
+    synchronized void enableFrequentMassCancels() {
+        hasFrequentMassCancels = true;
     }
 
     /** Takes the id under the lock, so that the id of a cancel is above that of its target. */
@@ -132,9 +139,10 @@ final class RequestGenerator {
         int index = drawSkewedIndex(targets.size());
         // A target that stays in the list is cancelled again, or amended after its cancel.
         Target target = random.nextInt(10) == 0 ? targets.get(index) : targets.remove(index);
-        return random.nextInt(200) == 0
+        return random.nextInt(hasFrequentMassCancels ? 4 : 200) == 0
                 ? new MassCancel(
-                        random.nextBoolean() ? requestId : requestId % COUNTER_ID_LIMIT + 1, target.instrument())
+                        hasFrequentMassCancels || random.nextBoolean() ? requestId : requestId % COUNTER_ID_LIMIT + 1,
+                        target.instrument())
                 : new Cancel(requestId, target.instrument(), target.requestId());
     }
 

@@ -111,10 +111,10 @@ abstract class CheckFixture {
     }
 
     final void cancelPostingByEarlierMassCancel() {
-        builder.addEventWithoutReport(SITE_A, "MASS_CANCELLED", builder.dealer.accountId(), 1, 0);
+        builder.addMassCancel(SITE_A, 1, 0);
         Post post = builder.addPosting(SITE_A, 5);
         builder.addFill(SITE_B, builder.sendOrder(SITE_B, 5), post);
-        builder.addEventWithoutReport(SITE_A, "CANCEL_PENDING", builder.dealer.accountId(), 1, 0, post.requestId());
+        builder.addCancelEvent(SITE_A, 1, post);
     }
 
     final void fillFromNewPosting(int site, Order newOrder) {

@@ -133,10 +133,15 @@ class FindingsTest extends CheckFixture {
             case MASS_CANCEL_IS_COMPLETE ->
                 () -> {
                     Post post = builder.addPosting(SITE_A, 5);
-                    builder.addEventWithoutReport(SITE_A, "MASS_CANCELLED", builder.dealer.accountId(), 1, 0);
+                    builder.addMassCancel(SITE_A, 1, 0);
                     builder.addFill(SITE_A, builder.sendOrder(SITE_A, 5), post);
                 };
             case MASS_CANCEL_SPARES_LATER_ONES -> this::cancelPostingByEarlierMassCancel;
+            case CLOSE_RUNS_ONCE -> () -> builder.addVenueEvent(SITE_A, "VENUE_CLOSED", -1);
+            case POSTING_STARTS_BEFORE_EXPIRY ->
+                () -> builder.incidents
+                        .expiryWallNanosById()
+                        .put(soldOutPosting.requestId(), builder.nowNanos - TimeUnit.MILLISECONDS.toNanos(1001));
             case CLOSE_ENDS_ORDERS ->
                 () -> {
                     builder.addEvent(

@@ -88,28 +88,33 @@ class PriorityCheckTest extends CheckFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"900, true", "1100, false"})
-    void acceptsPassingOverPostingOnlyIfMassCancelCanCoverIt(long delayMillis, boolean valid) {
-        builder.addEventWithoutReport(SITE_B, "MASS_CANCELLED", builder.dealer.accountId(), 1, 0);
-        builder.nowNanos += TimeUnit.MILLISECONDS.toNanos(delayMillis);
+    @ValueSource(booleans = {false, true})
+    void acceptsPassingOverPostingOnlyOnceTheSiteHasAppliedItsMassCancel(boolean isImported) {
+        builder.shareOfSiteA = 5;
+        Post first = builder.addPosting(SITE_A, 5);
+        builder.addMassCancel(SITE_B, 1, 0);
+        if (isImported) {
+            builder.addSiteEvent(SITE_A, "IMPORTED", List.of());
+        }
+        fillFromNewPosting(SITE_A, builder.sendOrder(SITE_A, 5));
+        builder.answerCancel(SITE_A, builder.sendCancel(SITE_A, first), ReportType.CANCELLED, 0);
+
+        assertThat(builder.findViolatedRules()).isEqualTo(isImported ? List.of() : List.of(Rule.FILL_FOLLOWS_PRIORITY));
+    }
+
+    @Test
+    void acceptsPassingOverPostingForAnUnimportedMassCancelOfRulesVersion5() {
+        builder.addRules5MassCancel(SITE_B, 1, 0);
         fillSecondPostingFirst(RecordBuilder.PRICE);
 
-        assertThat(builder.findViolatedRules()).isEqualTo(valid ? List.of() : List.of(Rule.FILL_FOLLOWS_PRIORITY));
+        assertThat(builder.findViolatedRules()).isEmpty();
     }
 
     @ParameterizedTest
     @ValueSource(ints = {SITE_A, SITE_B})
     void detectsPassingOverPostingWhoseSiteHadAppliedTheMassCancel(int massCancelSite) {
-        builder.addEventWithoutReport(massCancelSite, "MASS_CANCELLED", builder.dealer.accountId(), 1, 0);
+        builder.addMassCancel(massCancelSite, 1, 0);
         builder.addSiteEvent(SITE_A, "IMPORTED", List.of());
-        fillSecondPostingFirst(RecordBuilder.PRICE);
-
-        assertThat(builder.findViolatedRules()).containsExactly(Rule.FILL_FOLLOWS_PRIORITY);
-    }
-
-    @Test
-    void detectsPassingOverPostingThatTheRepeatOfAnOldMassCancelSpares() {
-        builder.addRepeatedMassCancel(SITE_B, 1100);
         fillSecondPostingFirst(RecordBuilder.PRICE);
 
         assertThat(builder.findViolatedRules()).containsExactly(Rule.FILL_FOLLOWS_PRIORITY);

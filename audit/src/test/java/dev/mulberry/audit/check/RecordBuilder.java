@@ -160,14 +160,23 @@ final class RecordBuilder {
                 history.size()));
     }
 
-    /** Adds the repeat of a mass cancel whose first copy is not in the history. */
-    void addRepeatedMassCancel(int site, int ageMillis) {
-        addRepeatedMassCancel(site, 1, ageMillis);
+    void addMassCancel(int site, long requestId, long senderId) {
+        addDealerEvent(site, "MASS_CANCEL_APPLIED", requestId, createBookFields(Map.of("senderId", senderId)));
     }
 
-    void addRepeatedMassCancel(int site, long requestId, int ageMillis) {
-        BookFields fields = createBookFields(Map.of("ageMillis", ageMillis));
-        addDealerEvent(site, "MASS_CANCELLED", requestId, fields);
+    void addRules5MassCancel(int site, long requestId, int ageMillis) {
+        addDealerEvent(site, "MASS_CANCELLED", requestId, createBookFields(Map.of("ageMillis", ageMillis)));
+    }
+
+    /** Adds a close, a halt or a resume, which has neither an account nor an instrument. */
+    void addVenueEvent(int site, String type, long id) {
+        BookFields fields = createBookFields(Map.of("instrumentId", Protocol.ALL_INSTRUMENTS, "epoch", id));
+        history.add(new HistoryEvent(
+                allocateEventId(site), ++nowNanos, nowNanos, type, -1, id, 0, 0, 0, 0, fields, history.size()));
+    }
+
+    void addCancelEvent(int site, long requestId, Post target) {
+        addEventWithoutReport(site, "CANCEL_PENDING", dealer.accountId(), requestId, 0, target.requestId());
     }
 
     void addInheritedPriority(int site, Post post, long priorityTimestamp) {

@@ -14,7 +14,9 @@ import dev.mulberry.simulator.runtime.Violation;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntToLongFunction;
 
@@ -35,8 +37,10 @@ final class DeadlineChecker {
     /** The longest transit after which a heartbeat still counts from its arrival. */
     private static final long MAX_TRANSIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** {@code physicalNanos} is rounded as in an event. */
-    private record WallReading(int shard, int site, long physicalNanos) {}
+    /** A leader reads its clock for the checker at least this often. */
+    private static final long MAX_READING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private record ShardAtSite(int shard, int site) {}
 
     private record LogIndex(int shard, int origin, int incarnation, long index) {}
 
@@ -45,7 +49,7 @@ final class DeadlineChecker {
     private final Map<RequestKey, Long> deadlineNanosByOrder = new HashMap<>();
     private final Map<RequestKey, CommittedEvent> postingsWithTimeout = new HashMap<>();
     private final Map<LogIndex, Long> commitNanosByIndex = new HashMap<>();
-    private final Map<WallReading, Long> trueNanosByWallReading = new HashMap<>();
+    private final Map<ShardAtSite, NavigableMap<Long, Long>> trueNanosByWallReading = new HashMap<>();
     private final Map<Integer, Set<RequestKey>> livePostingsByInstrument = new HashMap<>();
     private final Set<Integer> deepInstrumentIds = new HashSet<>();
 
@@ -69,8 +73,7 @@ final class DeadlineChecker {
 
     /** Records a leader's clock before it proposes. An entry can commit long after it was stamped. */
     void recordWallReading(int shard, int site, long wallNanos, long trueWallNanos) {
-        trueNanosByWallReading.putIfAbsent(
-                new WallReading(shard, site, HybridTimestamp.getPhysicalNanos(wallNanos)), trueWallNanos);
+        getWallReadings(shard, site).putIfAbsent(HybridTimestamp.getPhysicalNanos(wallNanos), trueWallNanos);
     }
 
     /** {@code lastIndexByOrigin} gives the end of each log at the committing site. */
@@ -124,15 +127,20 @@ final class DeadlineChecker {
         }
     }
 
+    /** Nearly every entry has a reading of its own. Otherwise the earliest time that the readings around it allow counts. */
     private long getTrueStampNanos(CommittedEvent committed) {
-        Long trueNanos = trueNanosByWallReading.get(new WallReading(
-                committed.id().shard(),
-                committed.id().origin(),
-                HybridTimestamp.getPhysicalNanos(committed.event().getWallNanos())));
-        if (trueNanos == null) {
-            throw new Violation("no leader has read the wall time of " + committed);
-        }
-        return trueNanos;
+        long wallNanos = HybridTimestamp.getPhysicalNanos(committed.event().getWallNanos());
+        NavigableMap<Long, Long> readings =
+                getWallReadings(committed.id().shard(), committed.id().origin());
+        long rangeNanos = readings.containsKey(wallNanos) ? 0 : MAX_READING_INTERVAL_NANOS;
+        return readings.subMap(wallNanos - rangeNanos, true, wallNanos + rangeNanos, true).entrySet().stream()
+                .mapToLong(reading -> reading.getValue() + wallNanos - reading.getKey())
+                .min()
+                .orElseThrow(() -> new Violation("no leader has read the wall time of " + committed));
+    }
+
+    private NavigableMap<Long, Long> getWallReadings(int shard, int site) {
+        return trueNanosByWallReading.computeIfAbsent(new ShardAtSite(shard, site), _ -> new TreeMap<>());
     }
 
     private void recordBookDepth(Event event) {

@@ -140,7 +140,7 @@ final class MassCancelChecker {
     }
 
     private void checkSparing(RequestKey cancel, RequestKey target, CommittedEvent committed) {
-        if (!massCancelRequests.contains(cancel) || model.precedesInSession(target, cancel.requestId())) {
+        if (!massCancelRequests.contains(cancel) || model.mayBeNamed(target, cancel.requestId())) {
             return;
         }
         Start start = model.findStart(target).orElse(null);

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -34,7 +35,7 @@ final class MassCancelModel {
     record Send(long sessionId, long sequence) {}
 
     /** The first event of a posting or order, with the last index of each log that its site had applied. */
-    record Start(CommittedEvent committed, ViewKey view, long sequence, long[] lastIndexes) {
+    record Start(CommittedEvent committed, ViewKey view, long sequence, List<Long> lastIndexes) {
         boolean isPosting() {
             return committed.event().getType() == EventType.POSTED;
         }
@@ -96,7 +97,7 @@ final class MassCancelModel {
 
     private final Map<Scope, Map<Long, MassCancel>> massCancelsByScope = new HashMap<>();
     private final Map<ViewKey, View> views = new HashMap<>();
-    private final Map<RequestKey, Send> sends = new HashMap<>();
+    private final Map<RequestKey, List<Send>> sends = new HashMap<>();
     private final Map<RequestKey, Start> starts = new HashMap<>();
     private final int retainedIdCount;
     private long sequence;
@@ -107,7 +108,7 @@ final class MassCancelModel {
     }
 
     void recordSend(RequestKey request, long sessionId) {
-        sends.putIfAbsent(request, new Send(sessionId, ++sequence));
+        sends.computeIfAbsent(request, _ -> new ArrayList<>()).add(new Send(sessionId, ++sequence));
     }
 
     /** A shard that has evicted ids may accept and ignore a repeat. */
@@ -130,7 +131,11 @@ final class MassCancelModel {
             // A replacement imports the events of its own site, which already have a start.
             starts.merge(
                     new RequestKey(event.getAccountId(), event.getRequestId()),
-                    new Start(committed, viewKey, ++sequence, view.lastIndexes.clone()),
+                    new Start(
+                            committed,
+                            viewKey,
+                            ++sequence,
+                            LongStream.of(view.lastIndexes).boxed().toList()),
                     (first, second) -> first.committed().equals(committed) ? first : second);
         } else if (event.getType() == EventType.MASS_CANCEL_APPLIED || event.getType() == EventType.MASS_CANCELLED) {
             Scope scope = new Scope(viewKey.shard(), event.getAccountId(), event.getInstrumentId());
@@ -182,15 +187,29 @@ final class MassCancelModel {
     boolean mayEndBeyondLimits(MassCancel massCancel, Start start) {
         return massCancel.mayBeEvicted
                 || massCancel.overflowedCopies.stream()
-                        .anyMatch(copy ->
-                                copy.getIndex() > start.lastIndexes()[copy.id().origin()]);
+                        .anyMatch(copy -> copy.getIndex()
+                                > start.lastIndexes().get(copy.id().origin()));
     }
 
-    /** Returns whether one session sent {@code request} and then the higher {@code massCancelId}, which therefore names it. */
+    /** Returns whether one session first sent {@code request} and then the higher {@code massCancelId}, which must therefore name it. */
     boolean precedesInSession(RequestKey request, long massCancelId) {
-        Send first = sends.get(request);
-        Send second = sends.get(new RequestKey(request.accountId(), massCancelId));
-        return request.requestId() < massCancelId && first != null && second != null && isSentBefore(first, second);
+        return streamSends(request).limit(1).anyMatch(send -> precedesMassCancel(request, send, massCancelId));
+    }
+
+    /** Like {@link #precedesInSession}, for a resend from a later session too. */
+    boolean mayBeNamed(RequestKey request, long massCancelId) {
+        return streamSends(request).anyMatch(send -> precedesMassCancel(request, send, massCancelId));
+    }
+
+    private boolean precedesMassCancel(RequestKey request, Send send, long massCancelId) {
+        return request.requestId() < massCancelId
+                && streamSends(new RequestKey(request.accountId(), massCancelId))
+                        .limit(1)
+                        .anyMatch(massCancelSend -> isSentBefore(send, massCancelSend));
+    }
+
+    private Stream<Send> streamSends(RequestKey request) {
+        return sends.getOrDefault(request, List.of()).stream();
     }
 
     private boolean supersedes(Application application, MassCancel massCancel) {
@@ -246,15 +265,12 @@ final class MassCancelModel {
 
     /** A mass cancel that no client has sent counts as sent at its first event, by a session of its own. */
     private MassCancel getMassCancel(Scope scope, long id) {
+        sequence++;
+        Send send =
+                streamSends(new RequestKey(scope.accountId(), id)).findFirst().orElse(new Send(-sequence, sequence));
         return massCancelsByScope
                 .computeIfAbsent(scope, _ -> new LinkedHashMap<>())
-                .computeIfAbsent(
-                        id,
-                        _ -> new MassCancel(
-                                scope,
-                                id,
-                                sends.getOrDefault(
-                                        new RequestKey(scope.accountId(), id), new Send(-(++sequence), sequence))));
+                .computeIfAbsent(id, _ -> new MassCancel(scope, id, send));
     }
 
     private static boolean isSentBefore(Send first, Send second) {

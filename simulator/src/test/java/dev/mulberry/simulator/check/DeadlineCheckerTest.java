@@ -1,6 +1,8 @@
 package dev.mulberry.simulator.check;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.Order;
@@ -10,6 +12,7 @@ import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.Reason;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -50,6 +53,26 @@ class DeadlineCheckerTest {
         commitEvent(1, createFill(), SUSPEND_AFTER_MILLIS + 100);
         assertThatThrownBy(() -> commitEvent(1, createFill(), SUSPEND_AFTER_MILLIS + 101))
                 .hasMessageContaining("follows its suspension timeout");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, true", "1001, false"})
+    void startAfterTheExpiryIsCaught(int delayMillis, boolean valid) {
+        checker.recordExpiry(new RequestKey(DEALER, 1), START_NANOS);
+
+        assertThat(catchThrowable(() -> commitEvent(0, createEvent(EventType.POSTED, DEALER, 1), delayMillis)) == null)
+                .isEqualTo(valid);
+    }
+
+    @Test
+    void falseExpiryIsCaught() {
+        Event rejected =
+                createEvent(EventType.REJECTED, DEALER, 1).set(EventField.REASON, Reason.REQUEST_EXPIRED.value());
+        assertThatThrownBy(() -> commitEvent(0, rejected, 0)).hasMessageContaining("without an expiry");
+
+        checker.recordExpiry(new RequestKey(DEALER, 1), START_NANOS + TimeUnit.MILLISECONDS.toNanos(1001));
+        assertThatThrownBy(() -> commitEvent(0, rejected, 0)).hasMessageContaining("before its expiry");
+        commitEvent(0, rejected, 1);
     }
 
     @Test
