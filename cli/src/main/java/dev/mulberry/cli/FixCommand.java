@@ -2,6 +2,7 @@ package dev.mulberry.cli;
 
 import dev.mulberry.fix.FixGateway;
 import dev.mulberry.fix.FixSettings;
+import dev.mulberry.fix.order.FieldRules;
 import dev.mulberry.server.AsyncLogStream;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.deployment.NativeLibraries;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Currency;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -51,6 +53,18 @@ final class FixCommand implements Callable<Integer> {
             description = "Cancel all that an account has after so long without a session. Default: never.")
     private int cancelOnDisconnectMillis;
 
+    @Option(
+            names = "--price-unit",
+            paramLabel = "UNIT",
+            description = "The unit of the venue's prices: percent_of_par or per_unit. Default: percent_of_par.")
+    private FieldRules.PriceUnit priceUnit = FieldRules.PriceUnit.PERCENT_OF_PAR;
+
+    @Option(
+            names = "--currency",
+            paramLabel = "CODE",
+            description = "The ISO 4217 code of the venue's currency. Default: ${DEFAULT-VALUE}.")
+    private Currency currency = Currency.getInstance("USD");
+
     @Override
     public Integer call() throws IOException {
         if (cancelOnDisconnectMillis < 0) {
@@ -66,7 +80,8 @@ final class FixCommand implements Callable<Integer> {
                 dataDirectory,
                 cluster.getAuthorityCertificateFile(),
                 SiteSelection.getAddresses(cluster, site.getSite()),
-                Duration.ofMillis(cancelOnDisconnectMillis));
+                Duration.ofMillis(cancelOnDisconnectMillis),
+                new FieldRules(priceUnit, currency));
         AsyncLogStream.wrapStandardError();
         try (FixGateway gateway = FixGateway.start(settings)) {
             System.out.println("Accepting FIX 4.4 over TLS on " + host + ":"

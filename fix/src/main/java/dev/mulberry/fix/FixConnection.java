@@ -13,6 +13,7 @@ import dev.mulberry.fix.message.RequestRefusal;
 import dev.mulberry.fix.order.OrderEntry;
 import dev.mulberry.fix.order.VenueBridge;
 import dev.mulberry.fix.order.VenueSession;
+import dev.mulberry.fix.recovery.DisconnectTimer;
 import dev.mulberry.fix.session.LogonRequest;
 import dev.mulberry.fix.session.SessionId;
 import dev.mulberry.fix.session.SessionLayer;
@@ -28,6 +29,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +53,9 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
 
     private static final int LOGOUT_POLL_MILLIS = 10;
 
+    /** Bounds the work of a closing connection. A cancel can wait 2 s for earlier lookups, and then for its acknowledgement. */
+    private static final int MAX_CLOSE_DELAY_SECONDS = 5;
+
     /** Bounds how long a slow or hung disk postpones cancel-on-disconnect. */
     private static final int MAX_VENUE_CLOSE_DELAY_MILLIS = 500;
 
@@ -61,17 +66,25 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     private final ConnectionQueues queues;
     private final CompletableFuture<Boolean> requestsResumed = new CompletableFuture<>();
     private final CompletableFuture<Session> venueSession = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> disconnected = new CompletableFuture<>();
     private final InstrumentLookups lookups;
     private final Future<?> timer;
     private @Nullable LogonRequest logon;
     private @Nullable VenueBridge bridge;
     private @Nullable SessionLayer session;
     private @Nullable ApplicationRouter router;
+    private @Nullable DisconnectTimer disconnectTimer;
     private int ageSeconds;
-    private boolean disconnected;
+    private boolean logoutRequested;
+
+    /** Set on any thread, once the connection takes no further input. */
+    private final AtomicBoolean closing = new AtomicBoolean();
 
     /** Owned by the socket thread. */
     private boolean firstMessageReceived;
+
+    /** Whether a message has followed the first one. */
+    private volatile boolean hasInput;
 
     FixConnection(GatewayContext context, Channel channel) {
         this.context = context;
@@ -95,16 +108,19 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
 
     @Override
     protected void channelRead0(ChannelHandlerContext handlerContext, String text) {
+        if (closing.get()) {
+            return;
+        }
         InboundMessage message = InboundMessage.parseMessage(text, Instant.now());
         StepQueue steps = queues.getInputSteps();
         if (!firstMessageReceived) {
             firstMessageReceived = true;
-            steps.addStep(() -> authenticateClient(message));
-            steps.addTask(
-                    () -> Objects.requireNonNull(bridge).getVenueSession(),
-                    0,
-                    PagedTask.createLazily(this::completeLogon));
+            // The second wait covers a close that began during the logon at the venue.
+            steps.addStep(() -> awaitClosingPredecessor(message), () -> authenticateClient(message));
+            steps.addStep(() -> Objects.requireNonNull(bridge).getVenueSession(), () -> {});
+            steps.addTask(() -> awaitClosingPredecessor(message), 0, PagedTask.createLazily(this::completeLogon));
         } else if (message != null) {
+            hasInput = true;
             if (!venueSession.isDone() && channel.config().isAutoRead()) {
                 // Keeps a client that is not authenticated from taking more memory than its first read.
                 channel.config().setAutoRead(false);
@@ -120,8 +136,8 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
 
     @Override
     public void channelInactive(ChannelHandlerContext handlerContext) {
-        runAheadOfSteps(() -> {
-            if (!disconnected && session != null && logon != null) {
+        closeAfterInput(() -> {
+            if (!disconnected.isDone() && !logoutRequested && session != null && logon != null) {
                 LOGGER.info("{}: the connection ended without a Logout", logon.getSessionId());
             }
             disconnect();
@@ -134,7 +150,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
         String reason = cause instanceof CorruptedFrameException
                 ? String.valueOf(cause.getMessage())
                 : Objects.requireNonNullElse(cause.getCause(), cause).getClass().getSimpleName();
-        runAheadOfSteps(() -> logOut(reason));
+        closeAfterInput(() -> logOut(reason));
     }
 
     @Override
@@ -154,16 +170,26 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
 
     @Override
     public void onLogoutRequested() {
-        confirmLogoutWithin(
-                MAX_LOGOUT_DELAY_MILLIS, Objects.requireNonNull(bridge).saveResumeToken());
+        logoutRequested = true;
+        runAfterAcknowledgements(
+                MAX_LOGOUT_DELAY_MILLIS,
+                Objects.requireNonNull(bridge).saveResumeToken(),
+                Objects.requireNonNull(session)::confirmLogout);
+    }
+
+    @Override
+    public void onProgress() {
+        Objects.requireNonNull(disconnectTimer).recordProgress();
     }
 
     @Override
     public void disconnect() {
-        if (disconnected) {
+        if (!disconnected.complete(true)) {
             return;
         }
-        disconnected = true;
+        if (disconnectTimer != null) {
+            disconnectTimer.recordDisconnect(System.nanoTime());
+        }
         queues.close();
         memory.close();
         timer.cancel(false);
@@ -175,11 +201,50 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
                 bridge.saveFinalResumeToken(this::runUnlessLoggedOnAgain);
             }
             context.commit().deferOutput(bridge::close);
-            if (!context.settings().cancelOnDisconnect().isZero()) {
-                channel.eventLoop().schedule(bridge::close, MAX_VENUE_CLOSE_DELAY_MILLIS, TimeUnit.MILLISECONDS);
-            }
+            scheduleVenueClose();
         }
         context.commit().deferOutput(channel::close);
+    }
+
+    /**
+     * Takes no further input, and runs {@code closeAction} once the messages received so far have been processed and the
+     * venue has acknowledged their requests. Called on any thread.
+     */
+    private void closeAfterInput(Runnable closeAction) {
+        if (closing.getAndSet(true)) {
+            return;
+        }
+        if (!hasInput) {
+            runAheadOfSteps(closeAction);
+            return;
+        }
+        queues.getInputSteps()
+                .addStep(() -> runAfterAcknowledgements(MAX_LOGOUT_DELAY_MILLIS, requestsResumed, closeAction));
+        runAheadOfSteps(() -> {
+            if (!disconnected.isDone()) {
+                scheduleVenueClose();
+                Future<?> timeout = scheduleStep(closeAction, Duration.ofSeconds(MAX_CLOSE_DELAY_SECONDS));
+                disconnected.thenRun(() -> timeout.cancel(false));
+            }
+        });
+    }
+
+    private void scheduleVenueClose() {
+        if (bridge != null && !context.settings().cancelOnDisconnect().isZero()) {
+            channel.eventLoop().schedule(bridge::close, MAX_VENUE_CLOSE_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /** Returns a future that completes once no closing connection holds the session that {@code logonMessage} names. */
+    private CompletableFuture<?> awaitClosingPredecessor(@Nullable InboundMessage logonMessage) {
+        FixConnection predecessor =
+                logonMessage == null ? null : context.connections().get(SessionId.of(logonMessage));
+        return predecessor != null && predecessor.closing.get() ? predecessor.disconnected : CompletableFuture.allOf();
+    }
+
+    private Future<?> scheduleStep(Runnable action, Duration delay) {
+        return context.eventLoop()
+                .schedule(() -> context.commit().runStep(action), delay.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     private boolean isOrderAccepted(String clOrdId) {
@@ -264,6 +329,8 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
         SessionLayer layer =
                 new SessionLayer(id, state.messages(), queues.getResendSteps(), memory, InstantSource.system(), this);
         session = layer;
+        disconnectTimer = state.disconnectTimer();
+        boolean timerExpired = state.disconnectTimer().recordLogon(System.nanoTime());
         ageSeconds = 0;
         if (!request.continuesExactly(state.messages())) {
             state.restoreGuard().recordDiscontinuity(System.currentTimeMillis());
@@ -275,6 +342,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
                 VenueSession.of(venue),
                 directory,
                 context.instrumentChecks(),
+                context.settings().fieldRules(),
                 state.orders(),
                 state.restoreGuard(),
                 context.commit(),
@@ -289,36 +357,45 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
                 bookFeeds,
                 queues.getQuerySteps(),
                 layer::sendMessage);
-        return venueBridge
-                .start(state.cursor(), orders, bookFeeds::onReport)
-                .andThen(PagedTask.of(() -> requestsResumed.complete(true)));
+        return venueBridge.start(state.cursor(), orders, bookFeeds::onReport).andThen(PagedTask.of(() -> {
+            if (timerExpired) {
+                runCancelOnDisconnect();
+            }
+            requestsResumed.complete(true);
+        }));
+    }
+
+    private void runCancelOnDisconnect() {
+        LOGGER.info(
+                "{}: cancel-on-disconnect runs, because no message has followed its Logons",
+                Objects.requireNonNull(logon).getSessionId());
+        Objects.requireNonNull(router).orders().cancelAll();
     }
 
     private PagedTask receiveMessage(InboundMessage message, CompletableFuture<?> lookup) {
-        // After a failed lookup the sequence number stays unused, so the client resends. A refusal could drop a mass
-        // cancel.
-        return lookup.isCompletedExceptionally()
-                ? PagedTask.of(() -> logOut(VenueBridge.UNAVAILABLE_TEXT))
-                : Objects.requireNonNull(session).receiveMessage(message);
+        if (lookup.isCompletedExceptionally()) {
+            if (message.getType().equals(MsgType.ORDER_MASS_CANCEL_REQUEST)) {
+                // A refusal would drop it. Its sequence number stays unused, so the client resends it.
+                return PagedTask.of(() -> logOut(VenueBridge.UNAVAILABLE_TEXT));
+            }
+            message.recordAbandonedLookup();
+        }
+        return Objects.requireNonNull(session).receiveMessage(message);
     }
 
     /** The venue session ends with the connection, so a cancel that is still on its way would wait for the next logon. */
-    private void confirmLogoutWithin(int remainingMillis, Future<?> tokenSaved) {
-        if (disconnected) {
+    private void runAfterAcknowledgements(int remainingMillis, Future<?> precondition, Runnable action) {
+        if (disconnected.isDone()) {
             return;
         }
         if (remainingMillis <= 0
-                || (tokenSaved.isDone()
+                || (precondition.isDone()
                         && Objects.requireNonNull(router).orders().areRequestsAcknowledged())) {
-            Objects.requireNonNull(session).confirmLogout();
+            action.run();
         } else {
-            context.eventLoop()
-                    .schedule(
-                            () -> context.commit()
-                                    .runStep(() ->
-                                            confirmLogoutWithin(remainingMillis - LOGOUT_POLL_MILLIS, tokenSaved)),
-                            LOGOUT_POLL_MILLIS,
-                            TimeUnit.MILLISECONDS);
+            scheduleStep(
+                    () -> runAfterAcknowledgements(remainingMillis - LOGOUT_POLL_MILLIS, precondition, action),
+                    Duration.ofMillis(LOGOUT_POLL_MILLIS));
         }
     }
 
@@ -326,6 +403,11 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
         ageSeconds++;
         if (session != null && bridge != null) {
             session.runTimers(/* inputWaiting= */ queues.getInputSteps().getQueuedBytes() > 0);
+            if (requestsResumed.isDone()
+                    && !disconnected.isDone()
+                    && Objects.requireNonNull(disconnectTimer).pollExpiry(System.nanoTime(), session.isGapOpen())) {
+                runCancelOnDisconnect();
+            }
             if (ageSeconds % TOKEN_INTERVAL_SECONDS == 1) {
                 bridge.saveResumeToken();
             }
@@ -336,12 +418,12 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
 
     /** Called on any thread. */
     private void evictConnection(long heldBytes) {
-        runAheadOfSteps(() -> logOut(Reason.OVERLOADED + ": the connection holds " + heldBytes
+        closeAfterInput(() -> logOut(Reason.OVERLOADED + ": the connection holds " + heldBytes
                 + " bytes of unread or unprocessed messages; log on again to continue"));
     }
 
     private void logOut(String reason) {
-        if (disconnected) {
+        if (disconnected.isDone()) {
             return;
         }
         if (session != null) {

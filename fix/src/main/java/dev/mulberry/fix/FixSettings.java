@@ -1,5 +1,6 @@
 package dev.mulberry.fix;
 
+import dev.mulberry.fix.order.FieldRules;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,6 +14,7 @@ import java.util.List;
  * @param dataDirectory holds the sequence numbers, sent messages and orders of all sessions
  * @param siteAddresses the nodes of one site
  * @param cancelOnDisconnect how long an account may be disconnected before the venue cancels all it has; zero for never
+ * @param fieldRules states the price unit and the currency of the venue
  */
 public record FixSettings(
         InetSocketAddress listenAddress,
@@ -21,4 +23,5 @@ public record FixSettings(
         Path dataDirectory,
         Path authorityCertificateFile,
         List<InetSocketAddress> siteAddresses,
-        Duration cancelOnDisconnect) {}
+        Duration cancelOnDisconnect,
+        FieldRules fieldRules) {}

@@ -30,11 +30,12 @@ record GatewayContext(
         Map<SessionId, SessionState> sessionStates) {
     /** Returns the one writable state of a session that is or once was authenticated. */
     SessionState openSessionState(SessionId id) {
-        return sessionStates.computeIfAbsent(id, _ -> SessionState.readState(store, id));
+        return sessionStates.computeIfAbsent(id, _ -> SessionState.readState(store, id, settings.cancelOnDisconnect()));
     }
 
     /** Returns a state for reading. It keeps nothing in memory, because the client is not authenticated yet. */
     SessionState peekSessionState(SessionId id) {
-        return Objects.requireNonNullElseGet(sessionStates.get(id), () -> SessionState.readState(store, id));
+        return Objects.requireNonNullElseGet(
+                sessionStates.get(id), () -> SessionState.readState(store, id, settings.cancelOnDisconnect()));
     }
 }

@@ -26,6 +26,9 @@ final class InstrumentLookups {
     /** How long a cancel waits for the lookups of earlier messages. The client library can relay it to another site. */
     private static final int MAX_CANCEL_DELAY_SECONDS = 2;
 
+    /** A message with more symbols is refused, whatever its type. */
+    private static final int MAX_SYMBOL_COUNT = 256;
+
     private static final Set<String> CANCEL_TYPES =
             Set.of(MsgType.ORDER_CANCEL_REQUEST, MsgType.ORDER_MASS_CANCEL_REQUEST, MsgType.QUOTE_CANCEL);
 
@@ -47,6 +50,9 @@ final class InstrumentLookups {
      * answer could arrive behind a replay.
      */
     CompletableFuture<?> lookUpInstruments(InboundMessage message) {
+        if (message.getViolation() != null) {
+            return venueSession;
+        }
         String type = message.getType();
         if (CANCEL_TYPES.contains(type)) {
             CompletableFuture<Boolean> lookup;
@@ -59,6 +65,9 @@ final class InstrumentLookups {
         }
         Set<String> symbols = new HashSet<>();
         message.collectSymbols(symbols);
+        if (symbols.size() > MAX_SYMBOL_COUNT) {
+            return venueSession;
+        }
         return venueSession.thenCompose(venue -> {
             CompletableFuture<Void> instruments = lookUpAll(symbols, symbol -> lookUpInstrument(venue, symbol));
             if (type.equals(MsgType.QUOTE_CANCEL)) {

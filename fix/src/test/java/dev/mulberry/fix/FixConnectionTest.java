@@ -46,7 +46,8 @@ class FixConnectionTest {
         channel.freezeTime();
         store = new Store(directory);
         commit = new GroupCommit(store, commitTasks::add);
-        FixSettings settings = new FixSettings(null, null, null, directory, null, List.of(), Duration.ofSeconds(1));
+        FixSettings settings =
+                new FixSettings(null, null, null, directory, null, List.of(), Duration.ofSeconds(1), null);
         channel.pipeline()
                 .addLast(new FixConnection(
                         new GatewayContext(
@@ -72,6 +73,7 @@ class FixConnectionTest {
     @CsvSource({
         "35=A|56=OTHER|108=30,TargetCompID MULBERRY",
         "35=A|56=MULBERRY|108=30|553=other,Username",
+        "35=A|56=MULBERRY|108=30|464=Y,TestMessageIndicator must be N",
         "35=A|56=MULBERRY|108=0,HeartBtInt of 1 to 60",
         "35=A|56=MULBERRY|108=61,HeartBtInt of 1 to 60",
         "35=A|56=MULBERRY|108=-5,HeartBtInt must be",

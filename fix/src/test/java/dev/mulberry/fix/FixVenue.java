@@ -8,9 +8,11 @@ import dev.mulberry.client.RequestHandle;
 import dev.mulberry.client.Session;
 import dev.mulberry.client.model.AccountDefinition;
 import dev.mulberry.client.model.Amend;
+import dev.mulberry.client.model.Book;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.session.SessionOptions;
+import dev.mulberry.fix.order.FieldRules;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Prices;
@@ -29,6 +31,7 @@ import java.nio.file.Path;
 import java.security.KeyStore;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Currency;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.UnaryOperator;
@@ -126,6 +129,15 @@ final class FixVenue implements AutoCloseable {
         }
     }
 
+    /** Returns the quantity that all sites offer, as {@code site} knows it. */
+    long sumOffers(int site, String symbolField) throws Exception {
+        try (Session session = connectOperator(site)) {
+            return session.getBook(findInstrument(session, symbolField), 10).get().offers().stream()
+                    .mapToLong(Book.Level::venueQuantity)
+                    .sum();
+        }
+    }
+
     /** Waits until site a holds the final report of {@code requestId}. */
     void awaitFinalReport(String account, String symbolField, long requestId) throws Exception {
         try (Session session = connectAccount(0, account)) {
@@ -195,7 +207,14 @@ final class FixVenue implements AutoCloseable {
     }
 
     Socket openSocketToPort(int port) throws IOException {
-        Socket socket = sslContext.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), port);
+        return wrapSocket(new Socket(InetAddress.getLoopbackAddress(), port));
+    }
+
+    /** Starts TLS on {@code plainSocket}. */
+    Socket wrapSocket(Socket plainSocket) throws IOException {
+        Socket socket = sslContext
+                .getSocketFactory()
+                .createSocket(plainSocket, "127.0.0.1", plainSocket.getPort(), /* autoClose= */ true);
         socket.setTcpNoDelay(true);
         socket.setSoTimeout(30_000);
         return socket;
@@ -221,7 +240,8 @@ final class FixVenue implements AutoCloseable {
                 directory.resolve("fix-" + gateway),
                 configuration.getAuthorityCertificateFile(),
                 configuration.getClientAddresses(site),
-                cancelOnDisconnect));
+                cancelOnDisconnect,
+                new FieldRules(FieldRules.PriceUnit.PERCENT_OF_PAR, Currency.getInstance("USD"))));
     }
 
     void retireSite(String site) throws Exception {

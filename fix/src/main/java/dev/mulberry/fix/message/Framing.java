@@ -6,6 +6,9 @@ public final class Framing {
     public static final String BEGIN_STRING = "FIX.4.4";
     public static final int TRAILER_LENGTH = "10=000|".length();
 
+    /** Leaves 650 bytes for each of a MassQuote's 100 entries, and 250 for each of a MarketDataRequest's 256. */
+    public static final int MAX_MESSAGE_BYTES = 64 << 10;
+
     private static final int CHECKSUM_MODULUS = 256;
     private static final int MAX_FRAMING_LENGTH = 32;
 
@@ -30,7 +33,12 @@ public final class Framing {
         for (int index = 0; index < length; index++) {
             sum += text.charAt(index);
         }
-        sum %= CHECKSUM_MODULUS;
+        return formatTrailer(sum);
+    }
+
+    /** {@code byteSum} may have overflowed. */
+    static String formatTrailer(int byteSum) {
+        int sum = Math.floorMod(byteSum, CHECKSUM_MODULUS);
         return (sum < 10 ? "10=00" : sum < 100 ? "10=0" : "10=") + sum + SOH;
     }
 }

@@ -7,6 +7,7 @@ import dev.mulberry.protocol.Reason;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import quickfix.Field;
 import quickfix.FieldMap;
 import quickfix.field.NoQuoteEntries;
@@ -29,8 +31,10 @@ public sealed class InboundFields permits InboundMessage {
     /** The Symbol of a security that is named by its SecurityID alone. */
     public static final String NO_SYMBOL = "[N/A]";
 
-    /** A country code, a national number such as a CUSIP, and a check digit. */
+    /** A country code, a national number such as a CUSIP, and a check digit. A shorter number is padded with zeros. */
     private static final Pattern ISIN = Pattern.compile("[A-Z]{2}([0-9A-Z]{9})[0-9]");
+
+    private static final int MIN_NATIONAL_NUMBER_LENGTH = 5;
 
     private final int[] tags;
     private final String[] values;
@@ -104,13 +108,15 @@ public sealed class InboundFields permits InboundMessage {
         String securityId = getText(SecurityID.FIELD);
         if (!securityId.isEmpty()
                 && !securityId.equals(symbol)
-                && !isIsinOf(securityId, symbol)
-                && !isIsinOf(symbol, securityId)) {
+                && !listNationalNumbers(securityId).contains(symbol)
+                && !listNationalNumbers(symbol).contains(securityId)) {
             throw new RequestRefusal(
                     Reason.UNKNOWN_INSTRUMENT,
                     "SecurityID '" + securityId + "' does not match Symbol '" + symbol + "'");
         }
-        requireAbsent(SymbolSfx.FIELD);
+        if (hasField(SymbolSfx.FIELD)) {
+            throw createUnsupportedTagRefusal(SymbolSfx.FIELD);
+        }
         return symbol;
     }
 
@@ -119,10 +125,7 @@ public sealed class InboundFields permits InboundMessage {
         Set<String> symbols = new LinkedHashSet<>();
         for (String name : List.of(getSymbol(), getText(SecurityID.FIELD))) {
             symbols.add(name);
-            Matcher isin = ISIN.matcher(name);
-            if (isin.matches()) {
-                symbols.add(isin.group(1));
-            }
+            symbols.addAll(listNationalNumbers(name));
         }
         symbols.remove("");
         return symbols;
@@ -163,10 +166,11 @@ public sealed class InboundFields permits InboundMessage {
         }
     }
 
-    public void requireAbsent(int... unsupportedTags) throws RequestRefusal {
-        for (int tag : unsupportedTags) {
-            if (hasField(tag)) {
-                throw new RequestRefusal(Reason.INVALID_ARGUMENT, "tag " + tag + " is not supported");
+    /** Refuses every field that {@code supportedTags} lacks. The entries of groups are not checked. */
+    public void requireOnlyTags(BitSet supportedTags) throws RequestRefusal {
+        for (int tag : tags) {
+            if (!supportedTags.get(tag)) {
+                throw createUnsupportedTagRefusal(tag);
             }
         }
     }
@@ -180,8 +184,22 @@ public sealed class InboundFields permits InboundMessage {
         return -1;
     }
 
-    private static boolean isIsinOf(String isin, String nationalNumber) {
+    private static RequestRefusal createUnsupportedTagRefusal(int tag) {
+        return new RequestRefusal(
+                Reason.INVALID_ARGUMENT,
+                "tag " + tag + " (" + InboundMessage.getDictionary().getFieldName(tag) + ") is not supported");
+    }
+
+    /** Returns the national number in {@code isin} with each possible amount of padding removed, or nothing for another name. */
+    private static List<String> listNationalNumbers(String isin) {
         Matcher matcher = ISIN.matcher(isin);
-        return matcher.matches() && nationalNumber.equals(matcher.group(1));
+        if (!matcher.matches()) {
+            return List.of();
+        }
+        return Stream.iterate(
+                        matcher.group(1),
+                        number -> number.length() >= MIN_NATIONAL_NUMBER_LENGTH,
+                        number -> number.startsWith("0") ? number.substring(1) : "")
+                .toList();
     }
 }

@@ -3,11 +3,9 @@ package dev.mulberry.fix.message;
 import dev.mulberry.protocol.Reason;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import quickfix.ConfigError;
 import quickfix.DataDictionary;
 import quickfix.FieldException;
 import quickfix.FieldNotFound;
@@ -16,6 +14,7 @@ import quickfix.IncorrectTagValue;
 import quickfix.InvalidMessage;
 import quickfix.Message;
 import quickfix.field.BeginString;
+import quickfix.field.BodyLength;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.OrigSendingTime;
@@ -30,13 +29,7 @@ public final class InboundMessage extends InboundFields {
     private static final int HEAP_BYTES_PER_CHARACTER = 16;
 
     /** A dictionary fills caches as it is used, without synchronization. */
-    private static final ThreadLocal<DataDictionary> DICTIONARY = ThreadLocal.withInitial(() -> {
-        try {
-            return new DataDictionary("FIX44.xml");
-        } catch (ConfigError e) {
-            throw new IllegalStateException("cannot load FIX44.xml", e);
-        }
-    });
+    private static final ThreadLocal<DataDictionary> DICTIONARY = ThreadLocal.withInitial(Dictionaries::loadDictionary);
 
     private final String text;
 
@@ -58,10 +51,10 @@ public final class InboundMessage extends InboundFields {
         this.arrivalTime = arrivalTime;
         this.header = new InboundFields(message.getHeader());
         this.type = header.getText(MsgType.FIELD);
-        this.violation = violation;
         this.sequence = header.getUnsignedInt(MsgSeqNum.FIELD);
-        this.originalSendingTime = readHeaderTime(message, OrigSendingTime.FIELD);
-        this.sendingTime = readHeaderTime(message, SendingTime.FIELD);
+        this.originalSendingTime = Timestamps.parseTimestamp(header.getText(OrigSendingTime.FIELD));
+        this.sendingTime = Timestamps.parseTimestamp(header.getText(SendingTime.FIELD));
+        this.violation = violation != null ? violation : findInvalidTime();
     }
 
     /**
@@ -70,6 +63,17 @@ public final class InboundMessage extends InboundFields {
      */
     public static @Nullable InboundMessage parseMessage(String text, Instant arrivalTime) {
         DataDictionary dictionary = getDictionary();
+        if (text.length() > Framing.MAX_MESSAGE_BYTES) {
+            String wholeFields = text.substring(0, text.lastIndexOf(Framing.SOH));
+            return new InboundMessage(
+                    text,
+                    arrivalTime,
+                    UnparsableMessage.of(wholeFields, dictionary).headerOnly(),
+                    new Violation(
+                            SessionRejectReason.VALUE_IS_INCORRECT,
+                            BodyLength.FIELD,
+                            "the message exceeds " + Framing.MAX_MESSAGE_BYTES + " bytes"));
+        }
         try {
             Message message = new Message(text, dictionary, /* validate= */ true);
             Violation violation = findViolation(message, dictionary);
@@ -170,18 +174,16 @@ public final class InboundMessage extends InboundFields {
         queueDelay = Duration.between(arrivalTime, now);
     }
 
-    /** Returns the time from OrigSendingTime to SendingTime, or zero. */
-    public Duration computeResendDelay() {
-        return originalSendingTime == null || sendingTime == null
+    /** Returns the time from OrigSendingTime to SendingTime, and at least zero, so that it offsets no other delay. */
+    private Duration computeResendDelay() {
+        return originalSendingTime == null || sendingTime == null || originalSendingTime.isAfter(sendingTime)
                 ? Duration.ZERO
                 : Duration.between(originalSendingTime, sendingTime);
     }
 
     /** Returns the largest of the intervals that {@link #requireFresh} checks, and at least zero. */
     public Duration computeAge() {
-        Duration age =
-                computeResendDelay().plus(Collections.max(List.of(Duration.ZERO, queueDelay, delaySinceSending)));
-        return age.isNegative() ? Duration.ZERO : age;
+        return computeResendDelay().plus(Collections.max(List.of(Duration.ZERO, queueDelay, delaySinceSending)));
     }
 
     /** Refuses a price that the client chose long ago. No interval depends on the offset of the client's clock. */
@@ -217,13 +219,13 @@ public final class InboundMessage extends InboundFields {
         }
     }
 
-    private static @Nullable Instant readHeaderTime(Message message, int tag) {
-        try {
-            return message.getHeader().isSetField(tag)
-                    ? message.getHeader().getUtcTimeStamp(tag).toInstant(ZoneOffset.UTC)
-                    : null;
-        } catch (FieldNotFound | FieldException e) {
-            return null;
+    /** The dictionary's check of a timestamp is lenient. One that counted as absent would skip the age checks. */
+    private @Nullable Violation findInvalidTime() {
+        if (sendingTime == null) {
+            return Violation.of(SessionRejectReason.INCORRECT_DATA_FORMAT_FOR_VALUE, SendingTime.FIELD);
         }
+        return originalSendingTime == null && header.hasField(OrigSendingTime.FIELD)
+                ? Violation.of(SessionRejectReason.INCORRECT_DATA_FORMAT_FOR_VALUE, OrigSendingTime.FIELD)
+                : null;
     }
 }

@@ -4,6 +4,8 @@ import dev.mulberry.fix.message.InboundFields;
 import dev.mulberry.fix.message.OutboundFields;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quickfix.field.Account;
 import quickfix.field.NoPartyIDs;
@@ -44,6 +46,14 @@ record Booking(String account, List<Party> parties) {
                 message.listEntries(NoPartyIDs.FIELD).stream()
                         .map(Booking::parseParty)
                         .toList());
+    }
+
+    /** Returns whether {@code message} has other Parties than {@code booking}, whatever their order. */
+    static boolean changesParties(InboundFields message, @Nullable Booking booking) {
+        Set<Party> parties = message.listEntries(NoPartyIDs.FIELD).stream()
+                .map(Booking::parseParty)
+                .collect(Collectors.toSet());
+        return !parties.isEmpty() && (booking == null || !parties.equals(Set.copyOf(booking.parties())));
     }
 
     /** Returns the client's Account, or else the id of its venue account. */

@@ -145,6 +145,11 @@ record FixRequest(
         return terms == null ? null : terms.instrument();
     }
 
+    /** Returns whether this is a cancel or mass cancel that no ClOrdID or QuoteID of the client names. */
+    boolean isGatewayCancel() {
+        return clOrdId.isEmpty() && (kind == Kind.CANCEL || (kind == Kind.MASS_CANCEL && quotes == null));
+    }
+
     boolean createsOrder() {
         return kind == Kind.POST || kind == Kind.ORDER;
     }

@@ -26,6 +26,7 @@ public final class OrderEntry {
             VenueSession venueSession,
             InstrumentDirectory directory,
             InstrumentChecks instrumentChecks,
+            FieldRules fieldRules,
             OrderStore orders,
             RestoreGuard restoreGuard,
             GroupCommit commit,
@@ -34,8 +35,9 @@ public final class OrderEntry {
         this.orders = orders;
         this.venue = new VenueRequests(venueSession, orders, commit, memory);
         this.pendingQuotes = new PendingQuotes(orders, venue, output);
-        this.requests = new RequestTranslator(orders, venue, directory, instrumentChecks, memory, output);
-        this.quotes = new QuoteTranslator(orders, venue, pendingQuotes, directory, instrumentChecks, output);
+        this.requests = new RequestTranslator(orders, venue, directory, instrumentChecks, fieldRules, memory, output);
+        this.quotes =
+                new QuoteTranslator(orders, venue, pendingQuotes, directory, instrumentChecks, fieldRules, output);
         this.reports = new ReportTranslator(orders, venue, pendingQuotes, restoreGuard, output);
     }
 
@@ -50,6 +52,11 @@ public final class OrderEntry {
 
     public PagedTask reportMassStatus(InboundMessage message) {
         return requests.reportMassStatus(message);
+    }
+
+    /** Cancels all that the account has, without a request from the client. */
+    public void cancelAll() {
+        venue.sendMassCancel(/* clOrdId= */ "", /* instrument= */ null, /* quotes= */ null);
     }
 
     /** Returns whether the venue has accepted the order that has {@code clOrdId}. */

@@ -14,47 +14,16 @@ import java.util.List;
 import java.util.Optional;
 import quickfix.field.BidPx;
 import quickfix.field.BidSize;
-import quickfix.field.BidYield;
-import quickfix.field.CashOrderQty;
 import quickfix.field.DefBidSize;
 import quickfix.field.DefOfferSize;
 import quickfix.field.MinBidSize;
 import quickfix.field.MinOfferSize;
-import quickfix.field.NoLegs;
-import quickfix.field.NoQuoteQualifiers;
-import quickfix.field.NoStipulations;
+import quickfix.field.MsgType;
 import quickfix.field.OfferPx;
 import quickfix.field.OfferSize;
-import quickfix.field.OfferYield;
-import quickfix.field.OrderPercent;
-import quickfix.field.OrderQty;
-import quickfix.field.OrderQty2;
-import quickfix.field.QuoteReqID;
-import quickfix.field.QuoteSetValidUntilTime;
-import quickfix.field.QuoteType;
-import quickfix.field.Spread;
-import quickfix.field.ValidUntilTime;
-import quickfix.field.Yield;
 
 /** Reads the sides of a Quote, or of one entry of a MassQuote. */
 final class QuoteParser {
-    /** Ignoring one of these would trade on other terms, or for longer, than the dealer asked for. */
-    private static final int[] UNSUPPORTED_TAGS = {
-        ValidUntilTime.FIELD,
-        quickfix.field.Side.FIELD,
-        OrderQty.FIELD,
-        CashOrderQty.FIELD,
-        OrderPercent.FIELD,
-        OrderQty2.FIELD,
-        NoStipulations.FIELD,
-        NoQuoteQualifiers.FIELD,
-        NoLegs.FIELD,
-        BidYield.FIELD,
-        OfferYield.FIELD,
-        Yield.FIELD,
-        Spread.FIELD
-    };
-
     private record SideTags(Side side, String name, int price, int size, int minSize, int defaultSize) {}
 
     private static final List<SideTags> SIDE_TAGS = List.of(
@@ -65,16 +34,20 @@ final class QuoteParser {
 
     /** Returns the quoted sides, the bid first. The quantity of a side that has only a price is {@code Protocol.UNCHANGED}. */
     static List<Terms> parseSides(
-            InboundMessage message, InboundFields quoteSet, InboundFields entry, InstrumentDirectory directory)
+            InboundMessage message,
+            InboundFields quoteSet,
+            InboundFields entry,
+            InstrumentDirectory directory,
+            FieldRules fieldRules)
             throws RequestRefusal {
         message.requireAnsweredLookup();
         Instrument instrument = entry.parseInstrument(directory);
         message.requireFresh(VenueRequests.MAX_REQUEST_AGE);
-        message.requireValue(QuoteType.FIELD, "QuoteType must be 1 (tradeable)", "", "1");
-        message.requireValue(QuoteReqID.FIELD, "a quote is open to all traders, so it cannot have a QuoteReqID", "");
-        quoteSet.requireAbsent(QuoteSetValidUntilTime.FIELD);
-        entry.requireAbsent(UNSUPPORTED_TAGS);
-        TermsParser.requireSupportedPriceType(entry);
+        fieldRules.requireSupportedQuote(message);
+        if (message.getType().equals(MsgType.MASS_QUOTE)) {
+            fieldRules.requireSupportedQuote(quoteSet);
+            fieldRules.requireSupportedQuote(entry);
+        }
         List<Terms> sides = new ArrayList<>();
         for (SideTags tags : SIDE_TAGS) {
             parseSide(message, entry, instrument, tags).ifPresent(sides::add);

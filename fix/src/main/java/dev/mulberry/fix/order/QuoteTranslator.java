@@ -57,6 +57,7 @@ final class QuoteTranslator {
     private final PendingQuotes pendingQuotes;
     private final InstrumentDirectory directory;
     private final InstrumentChecks instrumentChecks;
+    private final FieldRules fieldRules;
     private final Consumer<OutboundMessage> output;
 
     QuoteTranslator(
@@ -65,12 +66,14 @@ final class QuoteTranslator {
             PendingQuotes pendingQuotes,
             InstrumentDirectory directory,
             InstrumentChecks instrumentChecks,
+            FieldRules fieldRules,
             Consumer<OutboundMessage> output) {
         this.orders = orders;
         this.venue = venue;
         this.pendingQuotes = pendingQuotes;
         this.directory = directory;
         this.instrumentChecks = instrumentChecks;
+        this.fieldRules = fieldRules;
         this.output = output;
     }
 
@@ -177,7 +180,8 @@ final class QuoteTranslator {
                 throw RequestRefusal.createForUnknownResend();
             }
             requireEntryCount(entryCount);
-            List<Terms> sides = QuoteParser.parseSides(message, change.quoteSet(), change.entry(), directory);
+            List<Terms> sides =
+                    QuoteParser.parseSides(message, change.quoteSet(), change.entry(), directory, fieldRules);
             Map<Side, FixOrder> currentSides = new EnumMap<>(Side.class);
             lastSides.stream()
                     .filter(FixOrder::isCurrentQuote)

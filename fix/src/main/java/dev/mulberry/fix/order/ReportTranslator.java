@@ -213,7 +213,7 @@ final class ReportTranslator {
             // The copy that an earlier connection sent has been answered.
             return;
         }
-        if (request.kind() == Kind.CANCEL && request.clOrdId().isEmpty()) {
+        if (request.isGatewayCancel()) {
             // No client would repeat the gateway's own cancel, so it stays open for the next logon.
             return;
         }
@@ -405,9 +405,9 @@ final class ReportTranslator {
     private void answerMassCancel(FixRequest request, @Nullable RequestRefusal refusal) {
         if (request.quotes() != null) {
             QuoteAnswers.answerBatch(request.quotes(), refusal).ifPresent(output);
-            return;
+        } else if (!request.clOrdId().isEmpty()) {
+            output.accept(Answers.answerMassCancel(request, refusal));
         }
-        output.accept(Answers.answerMassCancel(request, refusal));
     }
 
     private OutboundMessage changeState(FixOrder order, State state, char execType) {

@@ -40,6 +40,7 @@ final class RequestTranslator {
     private final VenueRequests venue;
     private final InstrumentDirectory directory;
     private final InstrumentChecks instrumentChecks;
+    private final FieldRules fieldRules;
     private final MemoryBudget.Share memory;
     private final Consumer<OutboundMessage> output;
 
@@ -48,12 +49,14 @@ final class RequestTranslator {
             VenueRequests venue,
             InstrumentDirectory directory,
             InstrumentChecks instrumentChecks,
+            FieldRules fieldRules,
             MemoryBudget.Share memory,
             Consumer<OutboundMessage> output) {
         this.orders = orders;
         this.venue = venue;
         this.directory = directory;
         this.instrumentChecks = instrumentChecks;
+        this.fieldRules = fieldRules;
         this.memory = memory;
         this.output = output;
     }
@@ -177,6 +180,9 @@ final class RequestTranslator {
                 "Account cannot change",
                 "",
                 Booking.formatAccount(order.booking(), venue.getLogon().accountId()));
+        if (Booking.changesParties(message, order.booking())) {
+            throw new RequestRefusal(Reason.INVALID_ARGUMENT, "Parties cannot change");
+        }
         if (venue.isDealer()) {
             venue.sendRequest(Kind.AMEND, clOrdId, order, terms, message.computeAge());
         } else if (order.state() == State.PENDING_REPLACE || order.state() == State.PENDING_CANCEL) {
@@ -261,7 +267,7 @@ final class RequestTranslator {
     }
 
     private Terms parseTerms(InboundMessage message, long postedMinQuantity) throws RequestRefusal {
-        Terms terms = TermsParser.parseTerms(message, directory, postedMinQuantity);
+        Terms terms = TermsParser.parseTerms(message, directory, fieldRules, postedMinQuantity);
         if (venue.isDealer() && terms.timeInForce() != TimeInForce.DAY) {
             throw new RequestRefusal(Reason.INVALID_ARGUMENT, "a dealer's TimeInForce must be 0 (day)");
         }

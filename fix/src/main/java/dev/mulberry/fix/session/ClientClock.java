@@ -20,7 +20,10 @@ final class ClientClock {
     private long probeMillis = NO_PROBE;
 
     void recordMessage(InboundMessage message, Instant now) {
-        long sendingMillis = getSendingMillis(message, now);
+        if (message.getSendingTime() == null) {
+            return;
+        }
+        long sendingMillis = getSendingMillis(message);
         if (probeMillis != NO_PROBE && message.getText(TestReqID.FIELD).equals(Long.toString(probeMillis))) {
             offsetMillis = Math.max(offsetMillis, probeMillis - sendingMillis);
             probeMillis = NO_PROBE;
@@ -29,7 +32,7 @@ final class ClientClock {
     }
 
     Duration measureDelay(InboundMessage message, Instant now) {
-        return Duration.ofMillis(now.toEpochMilli() - getSendingMillis(message, now) - offsetMillis);
+        return Duration.ofMillis(now.toEpochMilli() - getSendingMillis(message) - offsetMillis);
     }
 
     /** Returns the id of a TestRequest to send. A step of either clock looks like a delay, but no answer precedes its request. */
@@ -37,14 +40,16 @@ final class ClientClock {
         // A TestRequest that the client has discarded during a gap of its own is never resent.
         boolean awaitsAnswer =
                 probeMillis != NO_PROBE && Math.abs(now.toEpochMilli() - probeMillis) <= PROBE_TIMEOUT_MILLIS;
-        if (awaitsAnswer || measureDelay(message, now).compareTo(MAX_UNVERIFIED_DELAY) <= 0) {
+        if (awaitsAnswer
+                || message.getSendingTime() == null
+                || measureDelay(message, now).compareTo(MAX_UNVERIFIED_DELAY) <= 0) {
             return OptionalLong.empty();
         }
         probeMillis = now.toEpochMilli();
         return OptionalLong.of(probeMillis);
     }
 
-    private static long getSendingMillis(InboundMessage message, Instant now) {
-        return Objects.requireNonNullElse(message.getSendingTime(), now).toEpochMilli();
+    private static long getSendingMillis(InboundMessage message) {
+        return Objects.requireNonNull(message.getSendingTime()).toEpochMilli();
     }
 }

@@ -54,10 +54,14 @@ final class InboundGap {
         highestSequence = 0;
     }
 
+    boolean followsLogon(InboundMessage message) {
+        return message.getSequence() > logonSequence;
+    }
+
     /** Returns whether {@code message} fills a gap that opened after the Logon, and was first sent after the Logon. */
     boolean isResendWithinConnection(InboundMessage message) {
         Instant originalTime = message.getOriginalSendingTime();
-        return message.getSequence() > logonSequence
+        return followsLogon(message)
                 && message.getSequence() < highestSequence
                 && originalTime != null
                 && !originalTime.isBefore(logonSendingTime);

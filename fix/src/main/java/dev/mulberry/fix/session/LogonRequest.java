@@ -14,8 +14,7 @@ import quickfix.field.MsgType;
 import quickfix.field.NewPassword;
 import quickfix.field.Password;
 import quickfix.field.ResetSeqNumFlag;
-import quickfix.field.SenderCompID;
-import quickfix.field.SenderSubID;
+import quickfix.field.TestMessageIndicator;
 import quickfix.field.Text;
 import quickfix.field.Username;
 
@@ -36,9 +35,7 @@ public final class LogonRequest {
 
     public LogonRequest(InboundMessage message, Duration gatewayCancelOnDisconnect) {
         this.message = message;
-        this.sessionId = new SessionId(
-                message.getHeader().getText(SenderCompID.FIELD),
-                message.getHeader().getText(SenderSubID.FIELD).equals(SessionId.DROP_COPY_SUB_ID));
+        this.sessionId = SessionId.of(message);
         this.cancelOnDisconnect = sessionId.dropCopy() ? Duration.ZERO : gatewayCancelOnDisconnect;
     }
 
@@ -72,6 +69,8 @@ public final class LogonRequest {
         }
         message.requireValue(Username.FIELD, "Username must equal SenderCompID", "", sessionId.account());
         message.requireValue(EncryptMethod.FIELD, "EncryptMethod must be 0 (none)", "0");
+        message.requireValue(
+                TestMessageIndicator.FIELD, "TestMessageIndicator must be N, because every order trades", "", "N");
 
         if (resetsSequences() && message.getSequence() != 1) {
             throw new RequestRefusal(Reason.PROTOCOL_VIOLATION, "a Logon with ResetSeqNumFlag must have MsgSeqNum 1");

@@ -46,6 +46,9 @@ public final class SessionLayer {
         /** Everything before the client's Logout has been received. {@link #confirmLogout} must follow. */
         void onLogoutRequested();
 
+        /** A valid message that follows the Logon is about to be processed, so the client's cancels can get through. */
+        void onProgress();
+
         void disconnect();
     }
 
@@ -191,6 +194,10 @@ public final class SessionLayer {
         if (heartbeatSeconds > 0) {
             runHeartbeatTimers();
         }
+    }
+
+    public boolean isGapOpen() {
+        return gap.getMessageCount() > 0;
     }
 
     /** Answers the client's Logout after any resend in progress, and disconnects. */
@@ -352,6 +359,9 @@ public final class SessionLayer {
         if (violation != null) {
             rejectMessage(message, violation);
             return;
+        }
+        if (gap.followsLogon(message)) {
+            listener.onProgress();
         }
         switch (message.getType()) {
             case MsgType.HEARTBEAT, MsgType.LOGON -> {}

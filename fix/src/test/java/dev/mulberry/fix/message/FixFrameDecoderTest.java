@@ -29,11 +29,31 @@ class FixFrameDecoderTest {
         assertThatThrownBy(() -> writeText(header.replace('|', '\u0001'))).isInstanceOf(CorruptedFrameException.class);
     }
 
-    /** Ignoring it would have the client resend it for ever. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 6, 7, 8, 1_000_000})
+    void truncatesOnlyAMessageAboveTheLimit(int excessByteCount) {
+        int paddingLength = Framing.MAX_MESSAGE_BYTES - "8=FIX.4.4|9=99999|35=0|112=|10=000|".length();
+        String large = FixText.frameBody("35=0|112=" + "x".repeat(paddingLength + excessByteCount) + "|");
+        String stream = MESSAGE + large + MESSAGE;
+
+        for (int offset = 0; offset < stream.length(); offset += 1000) {
+            writeText(stream.substring(offset, Math.min(stream.length(), offset + 1000)));
+        }
+
+        assertThat(channel.inboundMessages())
+                .containsExactly(
+                        MESSAGE,
+                        excessByteCount == 0 ? large : large.substring(0, Framing.MAX_MESSAGE_BYTES + 1),
+                        MESSAGE);
+    }
+
     @Test
-    void refusesAnOversizedMessageWithinASession() {
-        assertThatThrownBy(() -> writeText(MESSAGE + FixText.frameBody("35=0|112=" + "x".repeat(10_000) + "|")))
-                .hasMessageContaining("BodyLength 10010 exceeds 9999");
+    void ignoresAnOversizedMessageWithAWrongChecksum() {
+        String large = FixText.frameBody("35=0|112=" + "x".repeat(100_000) + "|");
+
+        writeText(MESSAGE + large.replace("35=0", "35=1") + MESSAGE);
+
+        assertThat(channel.inboundMessages()).containsExactly(MESSAGE, MESSAGE);
     }
 
     @Test

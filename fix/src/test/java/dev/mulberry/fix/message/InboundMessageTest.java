@@ -17,6 +17,9 @@ class InboundMessageTest {
         "55=BOND1|48=BOND1|22=8,BOND1",
         "55=[N/A]|48=91282CJK8|22=1,91282CJK8",
         "55=91282CJK8|48=US91282CJK80|22=4,91282CJK8",
+        "55=BZZZZZ4|48=GB00BZZZZZ43|22=4,BZZZZZ4",
+        "55=0263494|48=GB0002634946|22=4,0263494",
+        "55=A9ZZZ1|48=DE000A9ZZZ14|22=4,A9ZZZ1",
         "55=US91282CJK80|48=91282CJK8|22=1,US91282CJK80"
     })
     void acceptsASecurityIdThatAgreesWithTheSymbol(String fields, String expectedSymbol) throws RequestRefusal {
@@ -24,7 +27,7 @@ class InboundMessageTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"55=BOND1|48=BOND2", "55=91282CJK8|48=US91282CJL63|22=4"})
+    @ValueSource(strings = {"55=BOND1|48=BOND2", "55=282CJK8|48=US91282CJK80", "55=91282CJK8|48=US91282CJL63|22=4"})
     void refusesASecurityIdThatMayNameAnotherInstrument(String fields) {
         assertThatThrownBy(parseOrder(fields)::parseSymbol).hasMessageContaining("does not match Symbol");
     }

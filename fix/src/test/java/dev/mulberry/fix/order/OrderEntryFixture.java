@@ -31,6 +31,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.Currency;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -211,6 +212,7 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
                 this,
                 InstrumentDirectories.of(INSTRUMENTS),
                 new InstrumentChecks(),
+                new FieldRules(FieldRules.PriceUnit.PERCENT_OF_PAR, Currency.getInstance("USD")),
                 orders,
                 new RestoreGuard(new SessionProperties(store, "session"), orders),
                 commit,

@@ -179,6 +179,9 @@ final class SessionFixture implements SessionLayer.Listener {
     public void onResendRequested() {}
 
     @Override
+    public void onProgress() {}
+
+    @Override
     public void onLogoutRequested() {
         layer.confirmLogout();
     }

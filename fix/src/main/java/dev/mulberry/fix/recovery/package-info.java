@@ -1,0 +1,2 @@
+/** What a session needs across its connections. */
+package dev.mulberry.fix.recovery;
