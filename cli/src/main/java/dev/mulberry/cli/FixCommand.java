@@ -1,5 +1,6 @@
 package dev.mulberry.cli;
 
+import dev.mulberry.fix.store.SqliteLibrary;
 import dev.mulberry.fix.FixGateway;
 import dev.mulberry.fix.FixSettings;
 import dev.mulberry.fix.order.FieldRules;
@@ -73,6 +74,7 @@ final class FixCommand implements Callable<Integer> {
         }
         ClusterConfiguration cluster = site.readCluster();
         NativeLibraries.loadLibraries(DurableFiles.createPrivateDirectory(dataDirectory));
+        SqliteLibrary.loadLibrary();
         FixSettings settings = new FixSettings(
                 new InetSocketAddress(host, port),
                 certificateFile,

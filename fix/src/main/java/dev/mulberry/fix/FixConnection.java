@@ -345,6 +345,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
                 context.settings().fieldRules(),
                 state.orders(),
                 state.restoreGuard(),
+                queues.getReportSteps(),
                 context.commit(),
                 memory,
                 layer::sendMessage);
@@ -403,10 +404,11 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
         ageSeconds++;
         if (session != null && bridge != null) {
             session.runTimers(/* inputWaiting= */ queues.getInputSteps().getQueuedBytes() > 0);
-            if (requestsResumed.isDone()
-                    && !disconnected.isDone()
-                    && Objects.requireNonNull(disconnectTimer).pollExpiry(System.nanoTime(), session.isGapOpen())) {
-                runCancelOnDisconnect();
+            if (requestsResumed.isDone() && !disconnected.isDone()) {
+                Objects.requireNonNull(router).orders().runTimers();
+                if (Objects.requireNonNull(disconnectTimer).pollExpiry(System.nanoTime(), session.isGapOpen())) {
+                    runCancelOnDisconnect();
+                }
             }
             if (ageSeconds % TOKEN_INTERVAL_SECONDS == 1) {
                 bridge.saveResumeToken();

@@ -20,11 +20,6 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslHandler;
-import io.netty.internal.tcnative.SSL;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -61,7 +56,7 @@ public final class FixGateway implements AutoCloseable {
     private final GatewayContext context;
     private final ChannelFuture listening;
 
-    private FixGateway(FixSettings settings, SslContext sslContext, Store store) throws IOException {
+    private FixGateway(FixSettings settings, GatewayTls tls, Store store) throws IOException {
         GatewayContext shared = new GatewayContext(
                 settings,
                 MulberryClient.create(settings.authorityCertificateFile()),
@@ -100,7 +95,7 @@ public final class FixGateway implements AutoCloseable {
                         }
                         channel.pipeline()
                                 .addLast(
-                                        createTlsHandler(sslContext, channel),
+                                        tls.createHandler(channel),
                                         new FixFrameDecoder(),
                                         new FixConnection(shared, channel));
                     }
@@ -111,12 +106,8 @@ public final class FixGateway implements AutoCloseable {
 
     /** Opens or creates the database, and starts to accept connections. */
     public static FixGateway start(FixSettings settings) throws IOException {
-        SslContext sslContext = SslContextBuilder.forServer(
-                        settings.certificateFile().toFile(), settings.keyFile().toFile())
-                .protocols("TLSv1.3", "TLSv1.2")
-                .build();
-
-        FixGateway gateway = new FixGateway(settings, sslContext, new Store(settings.dataDirectory()));
+        GatewayTls tls = new GatewayTls(settings.certificateFile(), settings.keyFile());
+        FixGateway gateway = new FixGateway(settings, tls, new Store(settings.dataDirectory()));
         if (!gateway.listening.isSuccess()) {
             gateway.close();
             Throwable cause = gateway.listening.cause();
@@ -148,17 +139,5 @@ public final class FixGateway implements AutoCloseable {
                     .syncUninterruptibly();
         }
         context.store().close();
-    }
-
-    /**
-     * Turns session tickets off. BoringSSL sends them together with the first answer, and MINA 2.1.4, under QuickFIX/J 2.3.1,
-     * stops decrypting after a TLS 1.3 ticket, so it never sees the Logon behind it.
-     */
-    private static SslHandler createTlsHandler(SslContext sslContext, Channel channel) {
-        SslHandler handler = sslContext.newHandler(channel.alloc());
-        if (handler.engine() instanceof ReferenceCountedOpenSslEngine engine) {
-            SSL.setOptions(engine.sslPointer(), SSL.SSL_OP_NO_TICKET);
-        }
-        return handler;
     }
 }

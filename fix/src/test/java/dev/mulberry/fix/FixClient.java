@@ -21,6 +21,7 @@ import java.util.concurrent.Callable;
 /** A FIX client on Philadelphia, which shares no code with QuickFIX/J. Messages are written as {@code 35=8|150=F|}. */
 final class FixClient implements FIXConnectionStatusListener, AutoCloseable {
     private final Queue<String> inbox = new ArrayDeque<>();
+    private final Queue<String> news = new ArrayDeque<>();
     private final String account;
     private final String headerFields;
     private long logonSequence;
@@ -118,7 +119,18 @@ final class FixClient implements FIXConnectionStatusListener, AutoCloseable {
 
     /** Returns the next message, which must have {@code fields} and pass the stock FIX 4.4 dictionary. */
     String expectMessage(String fields) throws Exception {
-        String message = receiveMessage();
+        return checkMessage(receiveMessage(), fields);
+    }
+
+    /** Like {@link #expectMessage} for News, which is kept apart because any fault can cause it. */
+    void expectNews(String fields) throws Exception {
+        while (news.isEmpty()) {
+            receiveBytes();
+        }
+        checkMessage(news.remove(), fields);
+    }
+
+    private static String checkMessage(String message, String fields) {
         FixText.assertHasFields(message, fields);
         FixText.validateMessage(FixText.frameBody(message.substring(1)));
         return message;
@@ -174,7 +186,7 @@ final class FixClient implements FIXConnectionStatusListener, AutoCloseable {
     }
 
     private void addToInbox(FIXMessage message) {
-        inbox.add("|" + message);
+        (message.getMsgType().contentEquals("B") ? news : inbox).add("|" + message);
     }
 
     private record StreamChannel(OutputStream output) implements GatheringByteChannel {

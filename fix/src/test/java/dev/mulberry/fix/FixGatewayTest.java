@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mulberry.fix.message.FixText;
 import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.testbed.cluster.Fault;
 import java.io.EOFException;
 import java.io.IOException;
@@ -520,6 +521,16 @@ class FixGatewayTest extends SharedVenueFixture {
             venueCopy.expectMessage("35=AE|54=1");
             venueCopy.expectMessage("35=8|797=Y|150=F|54=2|32=30|" + bond);
         }
+    }
+
+    @Test
+    void aGatewayRefusesTheKeyOfAnotherCertificate() {
+        ClusterConfiguration cluster = venue.getCluster().getConfiguration();
+
+        assertThatThrownBy(() -> new GatewayTls(
+                        cluster.getCertificateFile(cluster.getNode("a1")), cluster.getKeyFile(cluster.getNode("b1"))))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("not the key of the certificate");
     }
 
     @Test

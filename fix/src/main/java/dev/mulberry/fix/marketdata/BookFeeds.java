@@ -12,6 +12,7 @@ import dev.mulberry.fix.loop.StepQueue;
 import dev.mulberry.fix.message.InboundMessage;
 import dev.mulberry.fix.message.OutboundMessage;
 import dev.mulberry.fix.message.RequestRefusal;
+import dev.mulberry.fix.message.Route;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Reason;
 import java.time.Duration;
@@ -77,7 +78,7 @@ public final class BookFeeds {
                 throw new RequestRefusal(Reason.UNKNOWN_TARGET, "no subscription has this MDReqID");
             }
         } catch (RequestRefusal refusal) {
-            rejectRequest(requestId, refusal);
+            rejectRequest(requestId, Route.reverse(message), refusal);
         }
     }
 
@@ -127,7 +128,7 @@ public final class BookFeeds {
         return !feeds.isEmpty();
     }
 
-    private void rejectRequest(String requestId, RequestRefusal refusal) {
+    private void rejectRequest(String requestId, @Nullable Route route, RequestRefusal refusal) {
         int code = switch (refusal.getReason()) {
             case UNKNOWN_INSTRUMENT -> MDReqRejReason.UNKNOWN_SYMBOL;
             case OVERLOADED, RATE_LIMIT -> MDReqRejReason.INSUFFICIENT_BANDWIDTH;
@@ -135,6 +136,7 @@ public final class BookFeeds {
             default -> refusal.getCode();
         };
         output.accept(OutboundMessage.ofType(MsgType.MARKET_DATA_REQUEST_REJECT)
+                .setRoute(route)
                 .set(MDReqID.FIELD, requestId)
                 .set(MDReqRejReason.FIELD, code == RequestRefusal.OTHER ? "" : Character.toString(code))
                 .set(Text.FIELD, refusal.getText())
@@ -254,7 +256,7 @@ public final class BookFeeds {
 
         private void endRequest(Throwable failure) {
             if (!stopped && stopFeeds(request.id())) {
-                rejectRequest(request.id(), RequestRefusal.fromFailure(failure));
+                rejectRequest(request.id(), request.route(), RequestRefusal.fromFailure(failure));
             }
         }
 

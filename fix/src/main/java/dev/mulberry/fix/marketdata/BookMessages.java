@@ -68,7 +68,10 @@ final class BookMessages {
     }
 
     private static OutboundMessage beginMessage(String type, BookRequest request) {
-        return OutboundMessage.ofType(type).set(MDReqID.FIELD, request.id()).excludeFromResends();
+        return OutboundMessage.ofType(type)
+                .setRoute(request.route())
+                .set(MDReqID.FIELD, request.id())
+                .excludeFromResends();
     }
 
     /** A snapshot of FIX 4.4 has no MDEntryID, so symbol, side and price identify an entry. */

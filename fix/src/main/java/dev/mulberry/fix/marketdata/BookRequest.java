@@ -4,12 +4,14 @@ import dev.mulberry.client.InstrumentDirectory;
 import dev.mulberry.fix.message.InboundFields;
 import dev.mulberry.fix.message.InboundMessage;
 import dev.mulberry.fix.message.RequestRefusal;
+import dev.mulberry.fix.message.Route;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Reason;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import quickfix.field.AggregatedBook;
 import quickfix.field.MDEntryType;
 import quickfix.field.MDReqID;
@@ -32,7 +34,8 @@ record BookRequest(
         int depth,
         Set<String> entryTypes,
         boolean subscription,
-        boolean incremental) {
+        boolean incremental,
+        @Nullable Route route) {
     static final String BID = "0";
     static final String OFFER = "1";
 
@@ -60,7 +63,8 @@ record BookRequest(
                 depth == 0 ? MAX_DEPTH : depth,
                 entryTypes,
                 message.getText(SubscriptionRequestType.FIELD).equals("1"),
-                message.getUnsignedInt(MDUpdateType.FIELD) != MDUpdateType.FULL_REFRESH);
+                message.getUnsignedInt(MDUpdateType.FIELD) != MDUpdateType.FULL_REFRESH,
+                Route.reverse(message));
     }
 
     private static Set<Instrument> parseInstruments(InboundMessage message, InstrumentDirectory directory)

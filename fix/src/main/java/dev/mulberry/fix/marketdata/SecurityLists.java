@@ -116,6 +116,7 @@ public final class SecurityLists {
 
     private static OutboundMessage beginAnswer(InboundMessage request, int result) {
         return OutboundMessage.ofType(MsgType.SECURITY_LIST)
+                .reverseRoute(request)
                 .copyFields(request, SecurityReqID.FIELD)
                 .set(SecurityResponseID.FIELD, request.getText(SecurityReqID.FIELD) + "-" + request.getSequence())
                 .set(SecurityRequestResult.FIELD, result)

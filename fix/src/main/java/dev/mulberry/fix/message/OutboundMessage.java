@@ -3,13 +3,7 @@ package dev.mulberry.fix.message;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quickfix.field.BusinessRejectReason;
-import quickfix.field.DeliverToCompID;
-import quickfix.field.DeliverToLocationID;
-import quickfix.field.DeliverToSubID;
 import quickfix.field.MsgType;
-import quickfix.field.OnBehalfOfCompID;
-import quickfix.field.OnBehalfOfLocationID;
-import quickfix.field.OnBehalfOfSubID;
 import quickfix.field.RefMsgType;
 import quickfix.field.RefSeqNum;
 import quickfix.field.Text;
@@ -24,6 +18,7 @@ public final class OutboundMessage {
     /** Written last, because a parser would take a later field for part of the group if the group allows that tag. */
     private @Nullable OutboundFields groups;
 
+    private @Nullable Route route;
     private boolean resendable = true;
     private boolean possibleResend;
 
@@ -45,15 +40,14 @@ public final class OutboundMessage {
                 .set(Text.FIELD, text);
     }
 
-    /** Addresses the third party for which {@code request} was sent. These are header fields, so call it first. */
+    /** Addresses the third party for which {@code request} was sent, if any. */
     public OutboundMessage reverseRoute(InboundMessage request) {
-        InboundFields header = request.getHeader();
-        return set(OnBehalfOfCompID.FIELD, header.getText(DeliverToCompID.FIELD))
-                .set(OnBehalfOfSubID.FIELD, header.getText(DeliverToSubID.FIELD))
-                .set(OnBehalfOfLocationID.FIELD, header.getText(DeliverToLocationID.FIELD))
-                .set(DeliverToCompID.FIELD, header.getText(OnBehalfOfCompID.FIELD))
-                .set(DeliverToSubID.FIELD, header.getText(OnBehalfOfSubID.FIELD))
-                .set(DeliverToLocationID.FIELD, header.getText(OnBehalfOfLocationID.FIELD));
+        return setRoute(Route.reverse(request));
+    }
+
+    public OutboundMessage setRoute(@Nullable Route newRoute) {
+        route = newRoute;
+        return this;
     }
 
     /** Sets {@code tag}, unless the text of {@code value} is empty. */
@@ -102,6 +96,9 @@ public final class OutboundMessage {
                 .append(headerFields);
         if (possibleResend) {
             body.append("97=Y").append(Framing.SOH);
+        }
+        if (route != null) {
+            body.append(route.headerFields());
         }
         fields.appendFields(body);
         if (groups != null) {

@@ -70,7 +70,8 @@ final class Answers {
     private static OutboundMessage describeOrder(FixOrder order, OutboundMessage report) {
         Terms terms = order.terms();
         Booking booking = order.booking();
-        return report.set(OrderID.FIELD, order.id())
+        return report.setRoute(Booking.getRoute(booking))
+                .set(OrderID.FIELD, order.id())
                 .set(ClOrdID.FIELD, order.clOrdId())
                 .set(
                         SecondaryClOrdID.FIELD,
@@ -104,7 +105,8 @@ final class Answers {
                         .set(Symbol.FIELD, fill.symbol())
                         .set(Side.FIELD, encodeSide(fill.side()))
                         .set(CopyMsgIndicator.FIELD, "Y");
-        return report.set(Account.FIELD, Booking.formatAccount(fill.booking(), fill.accountId()))
+        return report.setRoute(Booking.getRoute(fill.booking()))
+                .set(Account.FIELD, Booking.formatAccount(fill.booking(), fill.accountId()))
                 .setGroup(NoPartyIDs.FIELD, Booking.formatParties(fill.booking(), fill.counterpartyAccountId()))
                 .set(TradeDate.FIELD, Timestamps.formatDate(getEpochMillis(fill)))
                 .set(SecondaryExecID.FIELD, fill.eventId())
@@ -130,6 +132,7 @@ final class Answers {
                 .setGroup(NoPartyIDs.FIELD, Booking.formatParties(fill.booking(), fill.counterpartyAccountId()))
                 .set(Account.FIELD, Booking.formatAccount(fill.booking(), fill.accountId()));
         return OutboundMessage.ofType(MsgType.TRADE_CAPTURE_REPORT)
+                .setRoute(Booking.getRoute(fill.booking()))
                 .setGroup(NoSides.FIELD, List.of(side))
                 .set(TradeReportID.FIELD, formatExecId(fill))
                 .set(TradeReportTransType.FIELD, TradeReportTransType.NEW)
@@ -172,6 +175,7 @@ final class Answers {
     static OutboundMessage rejectCancel(
             String clOrdId, @Nullable FixOrder order, boolean replace, RequestRefusal refusal) {
         return OutboundMessage.ofType(MsgType.ORDER_CANCEL_REJECT)
+                .setRoute(order == null ? null : Booking.getRoute(order.booking()))
                 .set(OrderID.FIELD, order == null ? NO_ORDER_ID : order.id())
                 .set(ClOrdID.FIELD, clOrdId)
                 .set(OrigClOrdID.FIELD, order == null ? "" : order.clOrdId())
@@ -185,7 +189,8 @@ final class Answers {
 
     /** Answers a stored OrderMassCancelRequest. */
     static OutboundMessage answerMassCancel(FixRequest request, @Nullable RequestRefusal refusal) {
-        return answerMassCancel(request.clOrdId(), request.getScope() == null ? ALL_ORDERS : ONE_SECURITY, refusal);
+        return answerMassCancel(request.clOrdId(), request.getScope() == null ? ALL_ORDERS : ONE_SECURITY, refusal)
+                .setRoute(request.route());
     }
 
     /** Accepts a mass cancel or, with {@code refusal}, rejects it. */

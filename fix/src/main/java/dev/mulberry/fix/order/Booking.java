@@ -1,7 +1,9 @@
 package dev.mulberry.fix.order;
 
 import dev.mulberry.fix.message.InboundFields;
+import dev.mulberry.fix.message.InboundMessage;
 import dev.mulberry.fix.message.OutboundFields;
+import dev.mulberry.fix.message.Route;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -16,8 +18,9 @@ import quickfix.field.PartyRole;
 import quickfix.field.PartySubID;
 import quickfix.field.PartySubIDType;
 
-/** The Account and Parties of an order or quote, which its reports repeat. The venue never sees them. Stored as JSON. */
-record Booking(String account, List<Party> parties) {
+/** The Account, Parties and route of an order or quote, which its reports repeat. The venue never sees them. Stored as JSON. */
+record Booking(
+        String account, List<Party> parties, @Nullable Route route) {
     record Party(String id, String idSource, String role, List<SubId> subIds) {
         OutboundFields formatEntry() {
             return new OutboundFields()
@@ -36,16 +39,30 @@ record Booking(String account, List<Party> parties) {
         }
     }
 
-    /** Returns null if {@code message} has neither Account nor Parties. */
-    static @Nullable Booking parseBooking(InboundFields message) {
-        if (!message.hasField(Account.FIELD) && !message.hasField(NoPartyIDs.FIELD)) {
+    /** Returns null if {@code message} has none of the three. */
+    static @Nullable Booking parseBooking(InboundMessage message) {
+        Route route = Route.reverse(message);
+        if (route == null && !message.hasField(Account.FIELD) && !message.hasField(NoPartyIDs.FIELD)) {
             return null;
         }
         return new Booking(
                 message.getText(Account.FIELD),
                 message.listEntries(NoPartyIDs.FIELD).stream()
                         .map(Booking::parseParty)
-                        .toList());
+                        .toList(),
+                route);
+    }
+
+    static @Nullable Route getRoute(@Nullable Booking booking) {
+        return booking == null ? null : booking.route();
+    }
+
+    /** Returns whether this booking states anything other than {@code previous}. */
+    boolean contradicts(@Nullable Booking previous) {
+        return previous == null
+                || (!account.isEmpty() && !account.equals(previous.account()))
+                || (!parties.isEmpty() && !parties.equals(previous.parties()))
+                || (route != null && !route.equals(previous.route()));
     }
 
     /** Returns whether {@code message} has other Parties than {@code booking}, whatever their order. */

@@ -42,9 +42,27 @@ record FixOrder(
      * @param appliedRepriceId the last of those that the venue has applied, or 0
      * @param withdrawn whether the dealer has replaced or cancelled the quote
      * @param rejected whether the gateway has sent its cancel because the venue refused a part of the quote
+     * @param size the quoted size, of which a part may be withheld from the posting. 0 if a release up to 0.6.0 posted it
+     * @param cancelEventId the first event that reported its cancel as pending, if any
      */
     @JsonIgnoreProperties("requestedPrice")
-    record QuoteSide(String entryId, long sentRepriceId, long appliedRepriceId, boolean withdrawn, boolean rejected) {}
+    record QuoteSide(
+            String entryId,
+            long sentRepriceId,
+            long appliedRepriceId,
+            boolean withdrawn,
+            boolean rejected,
+            long size,
+            @Nullable EventId cancelEventId) {
+        QuoteSide withReprice(String newEntryId, long newSentId, long newAppliedId) {
+            return new QuoteSide(newEntryId, newSentId, newAppliedId, withdrawn, rejected, size, cancelEventId);
+        }
+
+        QuoteSide withEnd(boolean newWithdrawn, boolean newRejected, @Nullable EventId newCancelEventId) {
+            return new QuoteSide(
+                    entryId, sentRepriceId, appliedRepriceId, newWithdrawn, newRejected, size, newCancelEventId);
+        }
+    }
 
     enum State {
         PENDING_NEW,
@@ -157,21 +175,19 @@ record FixOrder(
                 quote);
     }
 
-    FixOrder withNewQuote(String quoteId, String entryId) {
-        return withQuote(quoteId, new QuoteSide(entryId, 0, 0, /* withdrawn= */ false, /* rejected= */ false));
+    FixOrder withNewQuote(String quoteId, String entryId, long size) {
+        return withQuote(
+                quoteId, new QuoteSide(entryId, 0, 0, /* withdrawn= */ false, /* rejected= */ false, size, null));
     }
 
     FixOrder withRepriceSent(long amendId) {
         QuoteSide side = Objects.requireNonNull(quote);
-        return withQuote(
-                clOrdId,
-                new QuoteSide(side.entryId(), amendId, side.appliedRepriceId(), side.withdrawn(), side.rejected()));
+        return withQuote(clOrdId, side.withReprice(side.entryId(), amendId, side.appliedRepriceId()));
     }
 
     FixOrder withRepriceApplied(long amendId, String quoteId, String entryId) {
         QuoteSide side = Objects.requireNonNull(quote);
-        return withQuote(
-                quoteId, new QuoteSide(entryId, side.sentRepriceId(), amendId, side.withdrawn(), side.rejected()));
+        return withQuote(quoteId, side.withReprice(entryId, side.sentRepriceId(), amendId));
     }
 
     private FixOrder withQuote(String quoteId, QuoteSide newQuote) {
@@ -191,27 +207,18 @@ record FixOrder(
     }
 
     FixOrder withQuoteWithdrawn() {
-        QuoteSide current = Objects.requireNonNull(quote);
-        return withQuote(
-                clOrdId,
-                new QuoteSide(
-                        current.entryId(),
-                        current.sentRepriceId(),
-                        current.appliedRepriceId(),
-                        /* withdrawn= */ true,
-                        current.rejected()));
+        QuoteSide side = Objects.requireNonNull(quote);
+        return withQuote(clOrdId, side.withEnd(/* newWithdrawn= */ true, side.rejected(), side.cancelEventId()));
     }
 
     FixOrder withQuoteRejected() {
         QuoteSide side = Objects.requireNonNull(quote);
-        return withQuote(
-                clOrdId,
-                new QuoteSide(
-                        side.entryId(),
-                        side.sentRepriceId(),
-                        side.appliedRepriceId(),
-                        side.withdrawn(),
-                        /* rejected= */ true));
+        return withQuote(clOrdId, side.withEnd(side.withdrawn(), /* newRejected= */ true, side.cancelEventId()));
+    }
+
+    FixOrder withQuoteCancelEvent(EventId eventId) {
+        QuoteSide side = Objects.requireNonNull(quote);
+        return withQuote(clOrdId, side.withEnd(side.withdrawn(), side.rejected(), eventId));
     }
 
     boolean isCurrentQuote() {

@@ -8,6 +8,7 @@ import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.fix.message.RequestRefusal;
+import dev.mulberry.fix.message.Route;
 import dev.mulberry.fix.store.JsonObject;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Protocol;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param relayMicros when a site first accepted this mass cancel, or the relayed copy of one that covers it, or 0. It is
  *     stored ahead of the client's answer
  * @param initialAgeMicros the age of the client's message when the request was created
+ * @param route that of the answer to an OrderMassCancelRequest
  */
 record FixRequest(
         long id,
@@ -46,7 +48,8 @@ record FixRequest(
         @Nullable EventId pendingEventId,
         long acceptanceMicros,
         long relayMicros,
-        long initialAgeMicros)
+        long initialAgeMicros,
+        @Nullable Route route)
         implements JsonObject.Source {
     enum Kind {
         POST,
@@ -70,7 +73,7 @@ record FixRequest(
 
     FixRequest(
             long id, Kind kind, String clOrdId, int site, long orderId, long targetRequestId, @Nullable Terms terms) {
-        this(id, kind, clOrdId, site, orderId, targetRequestId, terms, null, null, null, 0, 0, 0);
+        this(id, kind, clOrdId, site, orderId, targetRequestId, terms, null, null, null, 0, 0, 0, null);
     }
 
     FixRequest withQuotes(@Nullable QuoteBatch newQuotes) {
@@ -99,6 +102,24 @@ record FixRequest(
         return copyWith(quotes, refusal, pendingEventId, acceptanceMicros, relayMicros, ageMicros);
     }
 
+    FixRequest withRoute(@Nullable Route newRoute) {
+        return new FixRequest(
+                id,
+                kind,
+                clOrdId,
+                site,
+                orderId,
+                targetRequestId,
+                terms,
+                quotes,
+                refusal,
+                pendingEventId,
+                acceptanceMicros,
+                relayMicros,
+                initialAgeMicros,
+                newRoute);
+    }
+
     private FixRequest copyWith(
             @Nullable QuoteBatch newQuotes,
             @Nullable Refusal newRefusal,
@@ -119,7 +140,8 @@ record FixRequest(
                 newPendingEventId,
                 newAcceptanceMicros,
                 newRelayMicros,
-                newInitialAgeMicros);
+                newInitialAgeMicros,
+                route);
     }
 
     /** Returns the age of the client's message at the time of {@code currentRequestId}. */
@@ -203,6 +225,7 @@ record FixRequest(
                 .addNumber("targetRequestId", targetRequestId)
                 .addValue("quotes", quotes)
                 .addValue("refusal", refusal)
+                .addValue("route", route)
                 .addNumber("acceptanceMicros", acceptanceMicros);
         if (isCoveredByRelay()) {
             json.addNumber("relayMicros", relayMicros);

@@ -15,7 +15,10 @@ import java.util.function.Consumer;
 
 /** The translators of one logged-on connection, between the client's messages and the venue's requests and reports. */
 public final class OrderEntry {
+    private final SiteNotices sites = new SiteNotices();
     private final OrderStore orders;
+    private final StepQueue reportSteps;
+    private final Consumer<OutboundMessage> output;
     private final VenueRequests venue;
     private final PendingQuotes pendingQuotes;
     private final RequestTranslator requests;
@@ -29,16 +32,19 @@ public final class OrderEntry {
             FieldRules fieldRules,
             OrderStore orders,
             RestoreGuard restoreGuard,
+            StepQueue reportSteps,
             GroupCommit commit,
             MemoryBudget.Share memory,
             Consumer<OutboundMessage> output) {
         this.orders = orders;
+        this.reportSteps = reportSteps;
+        this.output = output;
         this.venue = new VenueRequests(venueSession, orders, commit, memory);
-        this.pendingQuotes = new PendingQuotes(orders, venue, output);
+        this.pendingQuotes = new PendingQuotes(orders, venue, venueSession, sites, reportSteps, output);
         this.requests = new RequestTranslator(orders, venue, directory, instrumentChecks, fieldRules, memory, output);
         this.quotes =
                 new QuoteTranslator(orders, venue, pendingQuotes, directory, instrumentChecks, fieldRules, output);
-        this.reports = new ReportTranslator(orders, venue, pendingQuotes, restoreGuard, output);
+        this.reports = new ReportTranslator(orders, venue, pendingQuotes, restoreGuard, sites, output);
     }
 
     /** Takes an order, cancel, replace, mass cancel or status request. */
@@ -54,9 +60,14 @@ public final class OrderEntry {
         return requests.reportMassStatus(message);
     }
 
+    /** Call once a second, after the requests of earlier connections have been resumed. */
+    public void runTimers() {
+        pendingQuotes.getReplacedSides().measureOverdueSides();
+    }
+
     /** Cancels all that the account has, without a request from the client. */
     public void cancelAll() {
-        venue.sendMassCancel(/* clOrdId= */ "", /* instrument= */ null, /* quotes= */ null);
+        venue.sendMassCancel(/* clOrdId= */ "", /* instrument= */ null, /* quotes= */ null, /* route= */ null);
     }
 
     /** Returns whether the venue has accepted the order that has {@code clOrdId}. */
@@ -70,9 +81,9 @@ public final class OrderEntry {
     }
 
     /** Continues what earlier connections left unanswered. No other message or report may be translated meanwhile. */
-    PagedTask resumeRequests(StepQueue reportSteps) {
+    PagedTask resumeRequests() {
         orders.deleteExpiredRows(Instant.now());
-        return venue.resumeOpenRequests(pendingQuotes::trackBatch, request -> {
+        PagedTask openRequests = venue.resumeOpenRequests(pendingQuotes::trackBatch, request -> {
             CompletableFuture<Boolean> executed = venue.queryWasExecuted(request);
             reportSteps.addStep(() -> executed, () -> {
                 if (!executed.join()) {
@@ -81,6 +92,12 @@ public final class OrderEntry {
                 }
             });
         });
+        return pendingQuotes.getReplacedSides().resumeTracking().andThen(openRequests);
+    }
+
+    PagedTask onSiteReachabilityChanged(int site, boolean reachable) {
+        output.accept(sites.recordChange(site, reachable));
+        return pendingQuotes.getReplacedSides().onReachabilityChanged();
     }
 
     void recordMassCancelAcceptance(long requestId) {

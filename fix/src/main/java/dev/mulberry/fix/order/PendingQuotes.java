@@ -1,5 +1,6 @@
 package dev.mulberry.fix.order;
 
+import dev.mulberry.fix.loop.StepQueue;
 import dev.mulberry.fix.message.OutboundMessage;
 import dev.mulberry.fix.message.RequestRefusal;
 import dev.mulberry.protocol.Reason;
@@ -12,12 +13,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import quickfix.field.ExecRestatementReason;
 import quickfix.field.ExecType;
 import quickfix.field.Text;
 
 /**
- * Answers each quote message once the venue has answered all requests that it caused. What is awaited follows from the stored
- * requests and orders, so a later connection continues where this one ends.
+ * Answers each quote message once the venue has answered all requests that it caused, and the sides that it replaces can no
+ * longer trade on top of its sizes. What is awaited follows from the stored requests and orders, so a later connection
+ * continues where this one ends.
  */
 final class PendingQuotes {
     private static final class Batch {
@@ -42,12 +45,26 @@ final class PendingQuotes {
     private final Map<Long, List<PendingEntry>> entriesByOrderId = new HashMap<>();
     private final OrderStore orders;
     private final VenueRequests venue;
+    private final SiteNotices sites;
+    private final ReplacedSides replacedSides;
     private final Consumer<OutboundMessage> output;
 
-    PendingQuotes(OrderStore orders, VenueRequests venue, Consumer<OutboundMessage> output) {
+    PendingQuotes(
+            OrderStore orders,
+            VenueRequests venue,
+            VenueSession venueSession,
+            SiteNotices sites,
+            StepQueue reportSteps,
+            Consumer<OutboundMessage> output) {
         this.orders = orders;
         this.venue = venue;
+        this.sites = sites;
+        this.replacedSides = new ReplacedSides(orders, venue, venueSession, sites, reportSteps, this::settleEntries);
         this.output = output;
+    }
+
+    ReplacedSides getReplacedSides() {
+        return replacedSides;
     }
 
     void trackBatch(FixRequest row) {
@@ -97,6 +114,11 @@ final class PendingQuotes {
 
     /** Call after any change to the order or to one of its requests. */
     void onOrderChanged(long orderId) {
+        settleEntries(orderId);
+        replacedSides.onOrderChanged(orderId);
+    }
+
+    private void settleEntries(long orderId) {
         List.copyOf(listPendingEntries(orderId)).forEach(this::settleEntry);
     }
 
@@ -111,10 +133,15 @@ final class PendingQuotes {
         }
         QuoteBatch.Entry entry = pending.getEntry();
         QuoteBatch.Rejection rejection = entry.rejection();
-        if (!settled || (rejection != null && canTrade(entry))) {
+        if (!settled
+                || (rejection != null
+                        ? canTrade(entry)
+                        : !listSides(entry).stream().allMatch(replacedSides::isWithinSize))) {
             return;
         }
-        if (rejection != null && entry.traded()) {
+        if (rejection == null) {
+            reportReducedSides(entry);
+        } else if (entry.traded()) {
             reportRejectedSides(entry, rejection);
         }
         for (long orderId : pending.orderIds()) {
@@ -124,7 +151,8 @@ final class PendingQuotes {
         Batch batch = pending.batch();
         if (--batch.awaitedCount == 0) {
             orders.closeRequest(batch.row.id());
-            QuoteAnswers.answerBatch(batch.getQuotes(), /* refusal= */ null).ifPresent(output);
+            QuoteAnswers.answerBatch(batch.getQuotes(), /* refusal= */ null, sites.describePendingSites())
+                    .ifPresent(output);
         }
     }
 
@@ -174,6 +202,20 @@ final class PendingQuotes {
         return listSides(entry).stream()
                 .anyMatch(order -> order.canFill()
                         && !followsEntry(Objects.requireNonNull(order.quote()).appliedRepriceId(), entry));
+    }
+
+    private void reportReducedSides(QuoteBatch.Entry entry) {
+        for (FixOrder side : listSides(entry)) {
+            long withheldQuantity =
+                    Objects.requireNonNull(side.quote()).size() - side.terms().quantity();
+            if (withheldQuantity > 0 && side.isCurrentQuote()) {
+                output.accept(Answers.describeOrder(side, ExecType.RESTATED)
+                        .set(ExecRestatementReason.FIELD, ExecRestatementReason.PARTIAL_DECLINE_OF_ORDERQTY)
+                        .set(
+                                Text.FIELD,
+                                "WITHHELD: another site may fill " + withheldQuantity + " of an earlier quote"));
+            }
+        }
     }
 
     /** The answer will call the entry accepted, so each of its sides needs a report of its end. */

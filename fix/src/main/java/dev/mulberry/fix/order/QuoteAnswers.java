@@ -41,11 +41,14 @@ final class QuoteAnswers {
      * says why it was withdrawn.
      *
      * @param refusal rejects the message as a whole
+     * @param defaultText the Text of an answer without a rejection
      */
-    static Optional<OutboundMessage> answerBatch(QuoteBatch batch, @Nullable RequestRefusal refusal) {
+    static Optional<OutboundMessage> answerBatch(
+            QuoteBatch batch, @Nullable RequestRefusal refusal, String defaultText) {
         if (batch.unknownResendSequence() != 0) {
             // QuoteStatus 5 would say that no copy has traded.
             return Optional.of(OutboundMessage.ofType(MsgType.BUSINESS_MESSAGE_REJECT)
+                    .setRoute(batch.route())
                     .set(RefSeqNum.FIELD, batch.unknownResendSequence())
                     .set(RefMsgType.FIELD, batch.messageType())
                     .set(BusinessRejectRefID.FIELD, batch.quoteId())
@@ -78,8 +81,10 @@ final class QuoteAnswers {
                         .flatMap(entry -> Stream.ofNullable(entry.rejection()))
                         .map(QuoteBatch.Rejection::text)
                         .findFirst()
-                        .orElse("");
-        return Optional.of(answer.set(QuoteID.FIELD, batch.quoteId()).set(Text.FIELD, text));
+                        .orElse(defaultText);
+        return Optional.of(answer.setRoute(batch.route())
+                .set(QuoteID.FIELD, batch.quoteId())
+                .set(Text.FIELD, text));
     }
 
     private static OutboundMessage acknowledgeMassQuote(

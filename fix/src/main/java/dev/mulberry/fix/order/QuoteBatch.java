@@ -2,6 +2,7 @@ package dev.mulberry.fix.order;
 
 import dev.mulberry.fix.message.InboundMessage;
 import dev.mulberry.fix.message.RequestRefusal;
+import dev.mulberry.fix.message.Route;
 import dev.mulberry.protocol.Reason;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,12 @@ import quickfix.field.QuoteResponseLevel;
  * @param unknownResendSequence the MsgSeqNum of a resend whose first copy may have run elsewhere, or 0
  */
 record QuoteBatch(
-        String messageType, String quoteId, String responseLevel, List<Entry> entries, int unknownResendSequence) {
+        String messageType,
+        String quoteId,
+        String responseLevel,
+        List<Entry> entries,
+        int unknownResendSequence,
+        @Nullable Route route) {
     /**
      * @param requestIds the venue requests that carry the entry out
      * @param orderIds the postings that are its sides once they have run
@@ -52,16 +58,17 @@ record QuoteBatch(
                 message.getText(QuoteID.FIELD),
                 message.getText(QuoteResponseLevel.FIELD),
                 entries,
-                0);
+                0,
+                Route.reverse(message));
     }
 
     QuoteBatch withUnknownResend(int sequence) {
-        return new QuoteBatch(messageType, quoteId, responseLevel, entries, sequence);
+        return new QuoteBatch(messageType, quoteId, responseLevel, entries, sequence, route);
     }
 
     QuoteBatch withEntry(int entryIndex, Entry entry) {
         List<Entry> newEntries = new ArrayList<>(entries);
         newEntries.set(entryIndex, entry);
-        return new QuoteBatch(messageType, quoteId, responseLevel, newEntries, unknownResendSequence);
+        return new QuoteBatch(messageType, quoteId, responseLevel, newEntries, unknownResendSequence, route);
     }
 }

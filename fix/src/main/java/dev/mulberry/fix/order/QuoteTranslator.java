@@ -34,6 +34,7 @@ import quickfix.field.QuoteSetID;
  * Turns a dealer's quotes into postings. A session has one quote per instrument, with one posting per side. A size
  * cancels the side's posting and posts another, so it means "open now" whatever has filled. That holds for an unchanged size too,
  * because a fill may be on its way from another site; the venue then keeps the time priority. A price alone is an amend.
+ * {@link ReplacedSides} accounts for what other sites fill of the cancelled posting.
  */
 final class QuoteTranslator {
     /** Bounds one step, because a message is consumed as a whole. */
@@ -89,7 +90,8 @@ final class QuoteTranslator {
         try {
             translateMessage(message, repeatKey);
         } catch (RequestRefusal refusal) {
-            QuoteAnswers.answerBatch(QuoteBatch.of(message, List.of()), refusal).ifPresent(output);
+            QuoteAnswers.answerBatch(QuoteBatch.of(message, List.of()), refusal, "")
+                    .ifPresent(output);
         }
     }
 
@@ -109,7 +111,8 @@ final class QuoteTranslator {
             throw new RequestRefusal(Reason.NOT_PERMITTED, "only a dealer can quote");
         }
         if (message.getText(QuoteCancelType.FIELD).equals(CANCEL_ALL)) {
-            venue.sendMassCancel(repeatKey, /* instrument= */ null, QuoteBatch.of(message, List.of()));
+            venue.sendMassCancel(
+                    repeatKey, /* instrument= */ null, QuoteBatch.of(message, List.of()), /* route= */ null);
             return;
         }
         List<Change> changes = listChanges(message);
@@ -188,6 +191,14 @@ final class QuoteTranslator {
                     .forEach(order -> currentSides.put(order.terms().side(), order));
             Map<Side, FixOrder> repricedSides = selectRepricedSides(sides, currentSides.values());
             requireValidSides(sides, repricedSides.values(), message);
+            Map<Side, Long> postedQuantities = new EnumMap<>(Side.class);
+            for (Terms terms : sides) {
+                postedQuantities.put(
+                        terms.side(),
+                        isReprice(terms)
+                                ? terms.quantity()
+                                : pendingQuotes.getReplacedSides().beginReplacement(terms));
+            }
             // Cancels come first, so that no old side can trade beside a new one.
             withdrawSides(
                     lastSides.stream()
@@ -195,7 +206,10 @@ final class QuoteTranslator {
                                     !repricedSides.containsKey(order.terms().side()))
                             .toList(),
                     change);
-            sides.forEach(terms -> placeSide(message, change, terms, currentSides.get(terms.side())));
+            for (Terms terms : sides) {
+                long postedQuantity = Objects.requireNonNull(postedQuantities.get(terms.side()));
+                placeSide(message, change, terms, postedQuantity, currentSides.get(terms.side()));
+            }
             return null;
         } catch (RequestRefusal refusal) {
             change.entry().listPossibleSymbols().forEach(symbol -> withdrawSides(listLastSides(symbol), change));
@@ -224,9 +238,10 @@ final class QuoteTranslator {
             throw new RequestRefusal(Reason.UNKNOWN_TARGET, "there is no quote to reprice, so a price needs a size");
         }
         for (FixOrder order : repricedSides) {
-            if (booking != null && !booking.equals(order.booking())) {
+            if (booking != null && booking.contradicts(order.booking())) {
                 throw new RequestRefusal(
-                        Reason.INVALID_ARGUMENT, "Account and Parties can change only together with a size");
+                        Reason.INVALID_ARGUMENT,
+                        "Account, Parties and OnBehalfOf fields can change only together with a size");
             }
             if (pendingQuotes.countPendingEntries(order.id()) >= MAX_UNANSWERED_REPRICE_COUNT) {
                 throw new RequestRefusal(
@@ -237,7 +252,8 @@ final class QuoteTranslator {
     }
 
     /** @param current the side that stood until this message. One that was withdrawn earlier has lost its time priority */
-    private void placeSide(InboundMessage message, Change change, Terms terms, @Nullable FixOrder current) {
+    private void placeSide(
+            InboundMessage message, Change change, Terms terms, long postedQuantity, @Nullable FixOrder current) {
         if (current != null && isReprice(terms)) {
             long amendId = venue.sendRequest(Kind.AMEND, "", current, terms, message.computeAge());
             orders.saveOrder(current.withRepriceSent(amendId));
@@ -245,10 +261,14 @@ final class QuoteTranslator {
             change.orderIds().add(current.id());
         } else if (!isReprice(terms)) {
             long replacedId = current == null ? 0 : current.id();
-            FixOrder order =
-                    venue.sendNewOrder("", terms, Booking.parseBooking(message), replacedId, message.computeAge());
+            FixOrder order = venue.sendNewOrder(
+                    "",
+                    terms.withPriceAndQuantity(terms.price(), postedQuantity),
+                    Booking.parseBooking(message),
+                    replacedId,
+                    message.computeAge());
             orders.saveQuote(order.withNewQuote(
-                    message.getText(QuoteID.FIELD), change.entry().getText(QuoteEntryID.FIELD)));
+                    message.getText(QuoteID.FIELD), change.entry().getText(QuoteEntryID.FIELD), terms.quantity()));
             change.requestIds().add(order.id());
             change.orderIds().add(order.id());
         }

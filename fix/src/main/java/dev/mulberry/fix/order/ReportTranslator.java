@@ -42,6 +42,7 @@ final class ReportTranslator {
     private final VenueRequests venue;
     private final PendingQuotes pendingQuotes;
     private final RestoreGuard restoreGuard;
+    private final SiteNotices sites;
     private final Consumer<OutboundMessage> output;
 
     /** Whether the client may have been told of the event that is being translated. */
@@ -52,11 +53,13 @@ final class ReportTranslator {
             VenueRequests venue,
             PendingQuotes pendingQuotes,
             RestoreGuard restoreGuard,
+            SiteNotices sites,
             Consumer<OutboundMessage> output) {
         this.orders = orders;
         this.venue = venue;
         this.pendingQuotes = pendingQuotes;
         this.restoreGuard = restoreGuard;
+        this.sites = sites;
         this.output = message -> output.accept(possibleResend ? message.markAsPossibleResend() : message);
     }
 
@@ -197,7 +200,12 @@ final class ReportTranslator {
                         pendingQuotes.applyReprice(order, report.requestId()),
                         request,
                         order.terms().withPriceAndQuantity(report.price(), report.quantity()));
-            case CANCEL_PENDING -> onCancelPending(order, request);
+            case CANCEL_PENDING ->
+                onCancelPending(
+                        order.quote() != null && order.quote().cancelEventId() == null
+                                ? orders.saveOrder(order.withQuoteCancelEvent(report.eventId()))
+                                : order,
+                        request);
             case CANCELLED -> onCancelled(report, order, request);
             case IN_DOUBT -> {
                 restateOrder(order, report);
@@ -364,7 +372,10 @@ final class ReportTranslator {
                                 .withState(order.state())
                         : order.withReplacement(
                                 liveRequestId, order.quote() == null ? request.clOrdId() : order.clOrdId(), terms));
-        sendAnswer(Answers.describeOrder(replaced, ExecType.REPLACED), request, order);
+        sendAnswer(
+                Answers.describeOrder(replaced, ExecType.REPLACED).set(Text.FIELD, sites.describePendingSites()),
+                request,
+                order);
         cancelIfExhausted(replaced);
         return replaced;
     }
@@ -404,7 +415,8 @@ final class ReportTranslator {
 
     private void answerMassCancel(FixRequest request, @Nullable RequestRefusal refusal) {
         if (request.quotes() != null) {
-            QuoteAnswers.answerBatch(request.quotes(), refusal).ifPresent(output);
+            QuoteAnswers.answerBatch(request.quotes(), refusal, sites.describePendingSites())
+                    .ifPresent(output);
         } else if (!request.clOrdId().isEmpty()) {
             output.accept(Answers.answerMassCancel(request, refusal));
         }

@@ -6,6 +6,7 @@ import dev.mulberry.fix.loop.PagedTask;
 import dev.mulberry.fix.message.InboundMessage;
 import dev.mulberry.fix.message.OutboundMessage;
 import dev.mulberry.fix.message.RequestRefusal;
+import dev.mulberry.fix.message.Route;
 import dev.mulberry.fix.order.FixOrder.State;
 import dev.mulberry.fix.order.FixRequest.Kind;
 import dev.mulberry.protocol.Instrument;
@@ -82,7 +83,11 @@ final class RequestTranslator {
         try {
             RequestRefusal noOrders =
                     new RequestRefusal(OrdRejReason.UNKNOWN_ORDER, Reason.UNKNOWN_TARGET, "no order is open");
-            return new MassStatus(orders, message.getText(MassStatusReqID.FIELD), memory, output)
+            return new MassStatus(
+                            orders,
+                            message.getText(MassStatusReqID.FIELD),
+                            memory,
+                            report -> output.accept(report.reverseRoute(message)))
                     .reportOpenOrders(
                             parseScope(message, MassStatusReqType.FIELD),
                             () -> output.accept(describeRefusal(message, noOrders)));
@@ -118,6 +123,7 @@ final class RequestTranslator {
             output.accept(
                     message.getType().equals(MsgType.ORDER_SINGLE)
                             ? Answers.rejectOrder(message, null, ExecType.ORDER_STATUS, refusal)
+                                    .reverseRoute(message)
                             : describeRefusal(message, refusal));
         } else if (original.kind() != Kind.MASS_CANCEL
                 || !message.getType().equals(MsgType.ORDER_MASS_CANCEL_REQUEST)) {
@@ -162,7 +168,11 @@ final class RequestTranslator {
                 venue.sendRequest(Kind.CANCEL, clOrdId, order, order.terms());
             }
             default ->
-                venue.sendMassCancel(clOrdId, parseScope(message, MassCancelRequestType.FIELD), /* quotes= */ null);
+                venue.sendMassCancel(
+                        clOrdId,
+                        parseScope(message, MassCancelRequestType.FIELD),
+                        /* quotes= */ null,
+                        Route.reverse(message));
         }
     }
 
@@ -213,12 +223,14 @@ final class RequestTranslator {
         FixOrder order = orders.findOrder(message.getText(ClOrdID.FIELD))
                 .orElseThrow(() -> new RequestRefusal(
                         OrdRejReason.UNKNOWN_ORDER, Reason.UNKNOWN_TARGET, "no order has this ClOrdID"));
-        output.accept(Answers.describeStatus(order).copyFields(message, OrdStatusReqID.FIELD));
+        output.accept(Answers.describeStatus(order)
+                .copyFields(message, OrdStatusReqID.FIELD)
+                .reverseRoute(message));
     }
 
     private OutboundMessage describeRefusal(InboundMessage message, RequestRefusal refusal) {
         String clOrdId = message.getText(ClOrdID.FIELD);
-        return switch (message.getType()) {
+        OutboundMessage answer = switch (message.getType()) {
             case MsgType.ORDER_SINGLE ->
                 Answers.rejectOrder(message, orders.findOrder(clOrdId).orElse(null), ExecType.REJECTED, refusal);
             case MsgType.ORDER_STATUS_REQUEST ->
@@ -240,6 +252,7 @@ final class RequestTranslator {
                                 refusal)
                         .copyFields(message, OrigClOrdID.FIELD);
         };
+        return answer.reverseRoute(message);
     }
 
     private FixOrder findTarget(InboundMessage message) throws RequestRefusal {

@@ -93,7 +93,7 @@ public final class VenueBridge implements SessionListener {
     public PagedTask start(ReportCursor cursor, OrderEntry orders, Consumer<Report> reportObserver) {
         translators = new Translators(cursor, orders, reportObserver);
         cursor.recordLogon(resumePoint, startToken.join());
-        return orders.resumeRequests(steps);
+        return orders.resumeRequests();
     }
 
     /** Shortens the next replay. The token is taken on the listener's thread, so it queues behind the reports it covers. */
@@ -197,6 +197,11 @@ public final class VenueBridge implements SessionListener {
                     .onHistoryLost(lastSurvivor)
                     .andThen(PagedTask.of(() -> removeCompletedEvent(queuedHistoryLosses)));
         }));
+    }
+
+    @Override
+    public void onSiteReachabilityChanged(int site, boolean reachable) {
+        steps.addTask(0, PagedTask.createLazily(() -> getOrders().onSiteReachabilityChanged(site, reachable)));
     }
 
     /** Cancel-on-disconnect may run before the session has reconnected, and a replacement placed after it would escape it. */

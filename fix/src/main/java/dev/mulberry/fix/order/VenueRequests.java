@@ -8,6 +8,7 @@ import dev.mulberry.fix.loop.GroupCommit;
 import dev.mulberry.fix.loop.MemoryBudget;
 import dev.mulberry.fix.loop.PagedTask;
 import dev.mulberry.fix.message.RequestRefusal;
+import dev.mulberry.fix.message.Route;
 import dev.mulberry.fix.order.FixRequest.Kind;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Instrument;
@@ -102,7 +103,8 @@ final class VenueRequests {
     }
 
     /** Sends a mass cancel. {@code quotes} is the QuoteCancel to answer, or null for an OrderMassCancelRequest. */
-    void sendMassCancel(String clOrdId, @Nullable Instrument instrument, @Nullable QuoteBatch quotes) {
+    void sendMassCancel(
+            String clOrdId, @Nullable Instrument instrument, @Nullable QuoteBatch quotes, @Nullable Route route) {
         // A replacement placed after this mass cancel would escape it.
         abortReplacements(instrument);
         Terms scope = instrument == null ? null : new Terms(instrument, Side.NULL_VAL, 0, 0, 0, TimeInForce.NULL_VAL);
@@ -114,7 +116,8 @@ final class VenueRequests {
                         0,
                         0,
                         scope)
-                .withQuotes(quotes));
+                .withQuotes(quotes)
+                .withRoute(route));
     }
 
     void recordMassCancelAcceptance(long requestId) {

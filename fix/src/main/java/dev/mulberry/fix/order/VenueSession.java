@@ -1,8 +1,10 @@
 package dev.mulberry.fix.order;
 
 import dev.mulberry.client.Session;
+import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.model.MassCancel;
+import dev.mulberry.client.model.PostingQuota;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.protocol.Instrument;
@@ -23,6 +25,10 @@ public interface VenueSession {
     void repeatMassCancel(MassCancel massCancel, Duration age);
 
     CompletableFuture<List<Report>> getRequestStatus(Instrument instrument, long requestId);
+
+    CompletableFuture<List<PostingQuota>> getQuota(Instrument instrument);
+
+    CompletableFuture<List<Integer>> getPendingSites(EventId event);
 
     static VenueSession of(Session session) {
         return new VenueSession() {
@@ -49,6 +55,16 @@ public interface VenueSession {
             @Override
             public CompletableFuture<List<Report>> getRequestStatus(Instrument instrument, long requestId) {
                 return session.getRequestStatus(instrument, requestId);
+            }
+
+            @Override
+            public CompletableFuture<List<PostingQuota>> getQuota(Instrument instrument) {
+                return session.getQuota(instrument);
+            }
+
+            @Override
+            public CompletableFuture<List<Integer>> getPendingSites(EventId event) {
+                return session.getPendingSites(event);
             }
         };
     }

@@ -57,7 +57,7 @@ class FieldRulesTest extends OrderEntryTestBase {
             strings = {
                 "120=EUR",
                 "854=1",
-                "232=1|233=MAT|234=2035",
+                "232=1|233=MAT",
                 "75=20200101",
                 "78=1|79=FUND|80=100",
                 "386=1|336=CLOSE",

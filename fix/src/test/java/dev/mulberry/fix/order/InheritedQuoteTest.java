@@ -69,8 +69,8 @@ class InheritedQuoteTest extends OrderEntryTestBase {
     }
 
     private void assertAcceptedAfterFill(Post bid) throws IOException {
-        session.editOrders(orders ->
-                orders.saveOrder(orders.findOrder(bid.requestId()).orElseThrow().withNewQuote("quote", "")));
+        session.editOrders(orders -> orders.saveOrder(
+                orders.findOrder(bid.requestId()).orElseThrow().withNewQuote("quote", "", /* size= */ 0)));
 
         Cancel cancel = restartAndRejectOffer();
         session.deliverFill(bid, 40);

@@ -8,6 +8,8 @@ import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.model.MassCancel;
+import dev.mulberry.client.model.Post;
+import dev.mulberry.client.model.PostingQuota;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.fix.loop.GroupCommit;
@@ -21,6 +23,7 @@ import dev.mulberry.fix.store.Store;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.protocol.PostingState;
 import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
@@ -31,6 +34,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Currency;
 import java.util.HashMap;
 import java.util.List;
@@ -49,6 +53,7 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
     private final Queue<String> sentMessages = new ArrayDeque<>();
     private final Queue<Request> sentRequests = new ArrayDeque<>();
     private final Map<Long, List<Report>> loggedReportsByRequestId = new HashMap<>();
+    private final List<PostingQuota> quotas = new ArrayList<>();
     private final EmbeddedChannel channel = new EmbeddedChannel();
     private final Path directory;
     private final AccountRole role;
@@ -60,6 +65,7 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
     private Duration lastSentAge = Duration.ZERO;
     private long lastPosition;
     private int site;
+    private List<Integer> pendingSites = List.of();
 
     OrderEntryFixture(Path directory, AccountRole role) throws IOException {
         this.directory = directory;
@@ -155,6 +161,36 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
         runStep(() -> PagedTasks.runAllPages(orderEntry.getReports().onMassCancelAccepted(request.requestId())));
     }
 
+    /** Sets what a quota query says of {@code posting}. The lists are indexed by site. */
+    void addQuota(Post posting, List<Long> shares, List<Long> reserves) {
+        quotas.add(new PostingQuota(
+                1,
+                posting.requestId(),
+                site,
+                posting.side(),
+                PostingState.ACTIVE,
+                posting.price(),
+                posting.quantity(),
+                0,
+                0,
+                shares,
+                reserves,
+                0,
+                0,
+                0));
+    }
+
+    /** Lets a second pass, in which {@code newPendingSites} import nothing. */
+    void runTimers(Integer... newPendingSites) {
+        pendingSites = List.of(newPendingSites);
+        advanceClock(Duration.ofSeconds(1));
+        runStep(orderEntry::runTimers);
+    }
+
+    void changeReachability(int otherSite, boolean reachable) {
+        runStep(() -> PagedTasks.runAllPages(orderEntry.onSiteReachabilityChanged(otherSite, reachable)));
+    }
+
     EventId getLastEventId() {
         return new EventId(0, site, lastPosition);
     }
@@ -195,6 +231,16 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<List<PostingQuota>> getQuota(Instrument instrument) {
+        return CompletableFuture.completedFuture(List.copyOf(quotas));
+    }
+
+    @Override
+    public CompletableFuture<List<Integer>> getPendingSites(EventId event) {
+        return CompletableFuture.completedFuture(pendingSites);
+    }
+
+    @Override
     public void close() {
         store.close();
     }
@@ -215,12 +261,12 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
                 new FieldRules(FieldRules.PriceUnit.PERCENT_OF_PAR, Currency.getInstance("USD")),
                 orders,
                 new RestoreGuard(new SessionProperties(store, "session"), orders),
+                new StepQueue(channel.eventLoop(), commit, memory, _ -> false),
                 commit,
                 memory,
                 message -> sentMessages.add(
                         FixText.validateMessage(message.formatMessage(HEADER.replace('|', '\u0001')))));
-        StepQueue reportSteps = new StepQueue(channel.eventLoop(), commit, memory, _ -> false);
-        runStep(() -> PagedTasks.runAllPages(orderEntry.resumeRequests(reportSteps)));
+        runStep(() -> PagedTasks.runAllPages(orderEntry.resumeRequests()));
     }
 
     /** Returns once {@code step}, and the steps that it queued, have released their output. */
@@ -252,7 +298,7 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
                 request.requestId(),
                 targetRequestId,
                 Side.BUY,
-                request instanceof Amend amend ? amend.price() : Prices.parse("99"),
+                request instanceof Amend amend && amend.price() != 0 ? amend.price() : Prices.parse("99"),
                 quantity,
                 /* filledQuantity= */ -1,
                 /* remainingQuantity= */ -1,

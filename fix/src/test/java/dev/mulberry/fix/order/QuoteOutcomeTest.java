@@ -118,13 +118,15 @@ class QuoteOutcomeTest extends OrderEntryTestBase {
         Post bid = sendAcceptedQuote("55=BOND");
 
         session.receiveQuote("S", "117=second|55=BOND|132=99|134=100");
-        session.deliverReport(takeCancel(bid), ReportType.CANCEL_PENDING);
+        Cancel cancel = takeCancel(bid);
+        session.deliverReport(cancel, ReportType.CANCEL_PENDING);
         Post refreshedBid = session.takeRequest(Post.class);
         session.deliverReport(refreshedBid, ReportType.POSTED);
         session.deliverFill(bid, 40);
+        session.deliverReport(cancel, ReportType.CANCELLED);
 
         assertThat(refreshedBid.quantity()).isEqualTo(100);
-        session.expectMessages("117=second|297=0", "150=F|11=first");
+        session.expectMessages("150=F|11=first", "117=second|297=0");
     }
 
     @Test

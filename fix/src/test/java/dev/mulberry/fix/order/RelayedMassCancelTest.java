@@ -3,9 +3,11 @@ package dev.mulberry.fix.order;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.model.Cancel;
+import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Post;
+import dev.mulberry.client.model.PostingQuota;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.fix.loop.GroupCommit;
@@ -50,7 +52,8 @@ class RelayedMassCancelTest implements VenueSession {
     @Test
     void onlyTheRelayedMassCancelAndThoseThatItSupersedesHaveAnAge() throws Exception {
         runGateway(requests -> {
-            List.of("superseded", "relayed", "later").forEach(clOrdId -> requests.sendMassCancel(clOrdId, null, null));
+            List.of("superseded", "relayed", "later")
+                    .forEach(clOrdId -> requests.sendMassCancel(clOrdId, null, null, null));
             PagedTasks.runAllPages(requests.recordMassCancelRelay(MassCancel.ofAllInstruments(2)));
         });
         Thread.sleep(20);
@@ -65,7 +68,7 @@ class RelayedMassCancelTest implements VenueSession {
     @Test
     void massCancelThatItsOwnSiteAcceptedKeepsItsAgeAndIsResentForItsAnswer() throws Exception {
         runGateway(requests -> {
-            requests.sendMassCancel("accepted", null, null);
+            requests.sendMassCancel("accepted", null, null, null);
             requests.recordMassCancelAcceptance(1);
         });
         Thread.sleep(20);
@@ -93,7 +96,7 @@ class RelayedMassCancelTest implements VenueSession {
         runGateway(requests -> {
             sendPosting(requests, "covered", BOND);
             sendPosting(requests, "other", NOTE);
-            requests.sendMassCancel("relayed", BOND, null);
+            requests.sendMassCancel("relayed", BOND, null, null);
             sendPosting(requests, "later", BOND);
             if (relayed) {
                 PagedTasks.runAllPages(requests.recordMassCancelRelay(new MassCancel(3, BOND)));
@@ -112,7 +115,7 @@ class RelayedMassCancelTest implements VenueSession {
         runGateway(requests -> {
             sendPosting(requests, "covered", BOND);
             sendPosting(requests, "other", NOTE);
-            requests.sendMassCancel("relayed", BOND, null);
+            requests.sendMassCancel("relayed", BOND, null, null);
             sendPosting(requests, "later", BOND);
             PagedTasks.runAllPages(requests.recordMassCancelRelay(new MassCancel(3, BOND)));
             List.of(1L, 2L, 4L).forEach(orders::closeRequest);
@@ -126,7 +129,7 @@ class RelayedMassCancelTest implements VenueSession {
     @ExpectedToFail("the directory is the same as after a crash before the relay, which needs a copy without an age")
     @Test
     void massCancelWhoseRelayWasAcceptedButNotStoredHasAnAge() throws IOException {
-        runGateway(requests -> requests.sendMassCancel("relayed", null, null));
+        runGateway(requests -> requests.sendMassCancel("relayed", null, null, null));
 
         runGateway(RelayedMassCancelTest::resumeRequests);
 
@@ -157,6 +160,16 @@ class RelayedMassCancelTest implements VenueSession {
 
     @Override
     public CompletableFuture<List<Report>> getRequestStatus(Instrument instrument, long requestId) {
+        return new CompletableFuture<>();
+    }
+
+    @Override
+    public CompletableFuture<List<PostingQuota>> getQuota(Instrument instrument) {
+        return new CompletableFuture<>();
+    }
+
+    @Override
+    public CompletableFuture<List<Integer>> getPendingSites(EventId event) {
         return new CompletableFuture<>();
     }
 

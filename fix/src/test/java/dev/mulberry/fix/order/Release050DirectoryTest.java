@@ -39,7 +39,8 @@ class Release050DirectoryTest {
         assertThat(describeOpenOrders(orders))
                 .containsExactly("offer ACCEPTED 896@100", "quote ACCEPTED 600@98", "quote ACCEPTED 300@101");
         assertThat(orders.findOrder("offer").map(FixOrder::booking))
-                .contains(new Booking("BOOK", List.of(new Booking.Party("alice", "D", "11", List.of()))));
+                .contains(new Booking(
+                        "BOOK", List.of(new Booking.Party("alice", "D", "11", List.of())), /* route= */ null));
         for (Side side : List.of(Side.BUY, Side.SELL)) {
             assertThat(orders.findQuote("BOND2", side).filter(FixOrder::isCurrentQuote))
                     .isPresent();

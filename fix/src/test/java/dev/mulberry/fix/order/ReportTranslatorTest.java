@@ -48,11 +48,13 @@ class ReportTranslatorTest {
         VenueRequests venue = new VenueRequests(/* venue= */ null, orders, /* commit= */ null, /* memory= */ null);
         Consumer<OutboundMessage> output =
                 message -> sentMessages.add(message.formatMessage("").replace('\u0001', '|'));
+        SiteNotices sites = new SiteNotices();
         translator = new ReportTranslator(
                 orders,
                 venue,
-                new PendingQuotes(orders, venue, output),
+                new PendingQuotes(orders, venue, /* venueSession= */ null, sites, /* reportSteps= */ null, output),
                 new RestoreGuard(new SessionProperties(store, "session"), orders),
+                sites,
                 output);
     }
 

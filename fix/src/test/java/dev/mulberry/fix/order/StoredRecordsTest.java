@@ -3,6 +3,7 @@ package dev.mulberry.fix.order;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.model.EventId;
+import dev.mulberry.fix.message.Route;
 import dev.mulberry.fix.store.Database;
 import dev.mulberry.fix.store.JsonObject;
 import dev.mulberry.protocol.Instrument;
@@ -23,8 +24,10 @@ class StoredRecordsTest {
     void everyComponentSurvivesItsJson(String text) throws IOException {
         Terms terms = new Terms(new Instrument(1, text, 2), Side.SELL, 3, 4, 5, TimeInForce.FOK, 0);
         EventId eventId = new EventId(6, 2, 7);
-        Booking booking =
-                new Booking(text, List.of(new Booking.Party(text, "D", "11", List.of(new Booking.SubId(text, "9")))));
+        Booking booking = new Booking(
+                text,
+                List.of(new Booking.Party(text, "D", "11", List.of(new Booking.SubId(text, "9")))),
+                new Route(text));
         QuoteBatch quotes = new QuoteBatch(
                 "i",
                 text,
@@ -37,7 +40,8 @@ class StoredRecordsTest {
                         List.of(9L),
                         new QuoteBatch.Rejection(Reason.HALTED, text),
                         true)),
-                /* unknownResendSequence= */ 7);
+                /* unknownResendSequence= */ 7,
+                new Route(text));
 
         for (JsonObject.Source stored : List.of(
                 new FixOrder(
@@ -52,7 +56,7 @@ class StoredRecordsTest {
                         eventId,
                         28,
                         booking,
-                        new FixOrder.QuoteSide(text, 14, 27, true, true)),
+                        new FixOrder.QuoteSide(text, 14, 27, true, true, 28, eventId)),
                 FixOrder.createPending(15, text, terms, null).withFill(Prices.parse("100"), 10),
                 new FixRequest(
                         16,
@@ -67,7 +71,8 @@ class StoredRecordsTest {
                         eventId,
                         26,
                         29,
-                        30),
+                        30,
+                        new Route(text)),
                 new FixRequest(19, FixRequest.Kind.MASS_CANCEL, text, 0, 0, 0, null),
                 new Fill(eventId, 20, 21, text, text, Side.BUY, 22, 23, 24, 0, booking))) {
             assertThat((Object) Database.parseJson(JsonObject.formatObject(stored), stored.getClass()))
