@@ -1,5 +1,8 @@
 # A slow FIX reader kept the relay of its mass cancel from being stored
 
+Release 0.7.0 stores no relay and sends no age, because a mass cancel takes effect at a site when it first arrives there. A logon resends it under its id, and
+cancels by name every open order that it covers.
+
 **Found by** an independent tester (a model). The next logon would send the mass cancel without an age.
 
 **Cause.** The step was in the queue of reports, which waits for the client.

@@ -1,5 +1,8 @@
 # A mass cancel that was accepted through the relay ran again
 
+Release 0.7.0 stores no relay and sends no age, because a mass cancel takes effect at a site when it first arrives there. A logon resends it under its id, and
+cancels by name every open order that it covers.
+
 **Found by** an independent tester (a model). Site b accepted a relayed mass cancel while a was cut off. Another process posted at a 5 s later. When the session reached a again, its original ended that posting.
 
 **Cause.** The relay told only the listener of the acceptance, so the library had no age to send.

@@ -11,7 +11,6 @@ import java.util.function.Function;
 final class ConnectionQueues {
     private final StepQueue inputSteps;
     private final StepQueue reportSteps;
-    private final StepQueue relaySteps;
     private final StepQueue resendSteps;
     private final StepQueue querySteps;
     private final StepQueue bookSteps;
@@ -35,7 +34,6 @@ final class ConnectionQueues {
         reportSteps = queueFactory.apply(new PausingFlowControl(
                 reportPauseAction,
                 backlogged -> output.isBlocked() || resends.getQueuedBytes() > 0 || store.mustWait(backlogged)));
-        relaySteps = queueFactory.apply(store::mustWait);
         StepQueue.FlowControl background = _ -> output.isBusy() || resends.getQueuedBytes() > 0;
         querySteps = queueFactory.apply(background);
         bookSteps = queueFactory.apply(background);
@@ -49,11 +47,6 @@ final class ConnectionQueues {
     /** Returns the queue of the venue's reports. */
     StepQueue getReportSteps() {
         return reportSteps;
-    }
-
-    /** Returns the queue that stores the relays and acceptances of mass cancels. It sends the client nothing, so a slow reader does not delay it. */
-    StepQueue getRelaySteps() {
-        return relaySteps;
     }
 
     StepQueue getResendSteps() {
@@ -70,8 +63,7 @@ final class ConnectionQueues {
     }
 
     void close() {
-        List.of(inputSteps, reportSteps, relaySteps, resendSteps, querySteps, bookSteps)
-                .forEach(StepQueue::close);
+        List.of(inputSteps, reportSteps, resendSteps, querySteps, bookSteps).forEach(StepQueue::close);
     }
 
     private record PausingFlowControl(Consumer<Boolean> pauseAction, StepQueue.FlowControl output)

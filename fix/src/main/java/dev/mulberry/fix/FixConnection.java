@@ -101,7 +101,6 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
                 // logon.
                 paused -> venueSession.thenAccept(venue -> venue.setReportsPaused(paused)));
         queues.getReportSteps().addStep(() -> requestsResumed, () -> {});
-        queues.getRelaySteps().addStep(() -> requestsResumed, () -> {});
         this.timer = context.eventLoop()
                 .scheduleWithFixedDelay(() -> context.commit().runStep(this::runTimers), 1, 1, TimeUnit.SECONDS);
     }
@@ -286,7 +285,6 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
                 !request.getCancelOnDisconnect().isZero(),
                 state.cursor().readResumePoint(),
                 queues.getReportSteps(),
-                queues.getRelaySteps(),
                 this::logOut);
         bridge = created;
         created.getVenueSession().thenAccept(venueSession::complete);

@@ -9,14 +9,12 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An order reaches its age limit of 30 s in the socket of a paused node. */
 @Timeout(180)
 class PausedNodeTest extends SharedVenueFixture {
     private static final DateTimeFormatter TIME_FORMAT = DateTimeFormatter.ofPattern("yyyyMMdd-HH:mm:ss.SSS");
 
-    @ExpectedToFail("an order carries no deadline, so the node runs it before the gateway's cancel")
     @Test
     void orderThatExpiresInTheSocketDoesNotFill() throws Exception {
         String bond = venue.addInstrument();

@@ -3,7 +3,6 @@ package dev.mulberry.fix;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.session.ResumeToken;
-import dev.mulberry.fix.order.StoredRequests;
 import dev.mulberry.fix.session.SessionId;
 import dev.mulberry.protocol.AccountRole;
 import java.time.Instant;
@@ -20,7 +19,6 @@ class QueuedReportTest extends SharedVenueFixture {
     private SessionId sessionId;
     private FixClient dealer;
     private String bond;
-    private long postingId;
 
     @BeforeEach
     void postOffer() throws Exception {
@@ -31,28 +29,12 @@ class QueuedReportTest extends SharedVenueFixture {
         // The periodic token is saved after 1 s and after 11 s.
         Thread.sleep(1_500);
         dealer.sendRequest("D", "11=offer|54=2|40=2|44=100|38=900|" + bond);
-        postingId = Long.parseLong(FixClient.getField(dealer.expectMessage("150=0"), 37));
+        dealer.expectMessage("150=0");
     }
 
     @AfterEach
     void closeClient() throws Exception {
         dealer.close();
-    }
-
-    @Test
-    void acceptanceOfAMassCancelIsStoredWhileTheClientReadsNothing() throws Exception {
-        String padding = "x".repeat(250);
-        for (int index = 0; index < 20_000; index++) {
-            dealer.sendMessage("H", "790=" + padding + "|11=" + padding + "|54=1|" + bond);
-        }
-
-        dealer.sendRequest("q", "11=all|530=7");
-        venue.awaitFinalReport(sessionId.account(), bond, postingId);
-
-        assertThat(waitUntil(() -> StoredRequests.isAcceptedMassCancel(
-                        context.peekSessionState(sessionId).orders(), "all")))
-                .as("the acceptance is stored")
-                .isTrue();
     }
 
     @Test

@@ -3,12 +3,9 @@ package dev.mulberry.fix;
 import static dev.mulberry.fix.FixVenue.PASSWORD_FIELD;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mulberry.fix.order.StoredRequests;
-import dev.mulberry.fix.session.SessionId;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.testbed.cluster.Fault;
 import java.time.Duration;
-import java.time.Instant;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -59,29 +56,20 @@ class SiteOutageTest extends SharedVenueFixture {
     }
 
     @Test
-    void theRelayOfAMassCancelIsStoredWhileTheClientReadsNothing() throws Exception {
-        String padding = "x".repeat(250);
-        for (int index = 0; index < 20_000; index++) {
-            trader.sendMessage("H", "790=" + padding + "|11=" + padding + "|54=1|" + bond);
+    void aMassCancelIsRelayedWhileTheClientReadsNothing() throws Exception {
+        try (FixClient dealer = venue.logOn(0, venue.addAccount(AccountRole.DEALER), "")) {
+            dealer.sendRequest("D", "11=offer|54=2|40=2|44=101|38=900|" + bond);
+            venue.awaitOffer(1, bond, "101");
+            String padding = "x".repeat(250);
+            for (int index = 0; index < 20_000; index++) {
+                dealer.sendMessage("H", "790=" + padding + "|11=" + padding + "|54=1|" + bond);
+            }
+            applyFault("kill");
+
+            dealer.sendRequest("q", "11=all|530=7");
+
+            while (venue.sumOffers(1, bond) > 0) {}
         }
-        applyFault("kill");
-
-        trader.sendRequest("q", "11=all|530=7");
-
-        Instant deadline = Instant.now().plusSeconds(30);
-        while (!isRelayStored("all")) {
-            assertThat(Instant.now()).as("the time until the relay is stored").isBefore(deadline);
-            Thread.sleep(50);
-        }
-    }
-
-    private boolean isRelayStored(String clOrdId) throws Exception {
-        GatewayContext context = venue.getContext(0);
-        SessionId id = new SessionId(account, /* dropCopy= */ false);
-        return context.eventLoop()
-                .submit(() -> StoredRequests.isCoveredByRelay(
-                        context.peekSessionState(id).orders(), clOrdId))
-                .get();
     }
 
     private void applyFault(String action) {

@@ -1,5 +1,6 @@
 package dev.mulberry.fix.order;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.mulberry.client.model.Amend;
 import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.EventId;
@@ -20,7 +21,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One request to the venue. It is stored before it is sent, so that a resend has the same id. Stored as JSON.
+ * One request to the venue. It is stored before it is sent, so that a later connection can look it up or resend it. Stored as JSON.
  *
  * @param clOrdId empty for a request that the gateway makes by itself
  * @param site the site to which it was first sent
@@ -29,12 +30,11 @@ import org.jspecify.annotations.Nullable;
  * @param quotes the quote message that it answers, if any
  * @param refusal the answer to a client's request that was rejected
  * @param pendingEventId the event that reported an amend as pending, if any
- * @param acceptanceMicros when a mass cancel was first accepted, or 0 until the client's answer is stored
- * @param relayMicros when a site first accepted this mass cancel, or the relayed copy of one that covers it, or 0. It is
- *     stored ahead of the client's answer
+ * @param acceptanceMicros when the acceptance of a mass cancel was reported to the client, or 0
  * @param initialAgeMicros the age of the client's message when the request was created
  * @param route that of the answer to an OrderMassCancelRequest
  */
+@JsonIgnoreProperties("relayMicros") // Stored by release 0.6.0.
 record FixRequest(
         long id,
         Kind kind,
@@ -47,7 +47,6 @@ record FixRequest(
         @Nullable Refusal refusal,
         @Nullable EventId pendingEventId,
         long acceptanceMicros,
-        long relayMicros,
         long initialAgeMicros,
         @Nullable Route route)
         implements JsonObject.Source {
@@ -73,33 +72,29 @@ record FixRequest(
 
     FixRequest(
             long id, Kind kind, String clOrdId, int site, long orderId, long targetRequestId, @Nullable Terms terms) {
-        this(id, kind, clOrdId, site, orderId, targetRequestId, terms, null, null, null, 0, 0, 0, null);
+        this(id, kind, clOrdId, site, orderId, targetRequestId, terms, null, null, null, 0, 0, null);
     }
 
     FixRequest withQuotes(@Nullable QuoteBatch newQuotes) {
-        return copyWith(newQuotes, refusal, pendingEventId, acceptanceMicros, relayMicros, initialAgeMicros);
+        return copyWith(newQuotes, refusal, pendingEventId, acceptanceMicros, initialAgeMicros);
     }
 
     FixRequest withRefusal(RequestRefusal cause) {
         Refusal newRefusal = new Refusal(cause.getCode(), cause.getReason(), cause.getDetail());
-        return copyWith(quotes, newRefusal, pendingEventId, acceptanceMicros, relayMicros, initialAgeMicros);
+        return copyWith(quotes, newRefusal, pendingEventId, acceptanceMicros, initialAgeMicros);
     }
 
     FixRequest withPendingEvent(EventId eventId) {
-        return copyWith(quotes, refusal, eventId, acceptanceMicros, relayMicros, initialAgeMicros);
+        return copyWith(quotes, refusal, eventId, acceptanceMicros, initialAgeMicros);
     }
 
     FixRequest withAcceptance(long timeMicros) {
-        return copyWith(quotes, refusal, pendingEventId, timeMicros, relayMicros, initialAgeMicros);
-    }
-
-    FixRequest withRelayTime(long timeMicros) {
-        return copyWith(quotes, refusal, pendingEventId, acceptanceMicros, timeMicros, initialAgeMicros);
+        return copyWith(quotes, refusal, pendingEventId, timeMicros, initialAgeMicros);
     }
 
     FixRequest withInitialAge(Duration age) {
         long ageMicros = TimeUnit.MICROSECONDS.convert(age);
-        return copyWith(quotes, refusal, pendingEventId, acceptanceMicros, relayMicros, ageMicros);
+        return copyWith(quotes, refusal, pendingEventId, acceptanceMicros, ageMicros);
     }
 
     FixRequest withRoute(@Nullable Route newRoute) {
@@ -115,7 +110,6 @@ record FixRequest(
                 refusal,
                 pendingEventId,
                 acceptanceMicros,
-                relayMicros,
                 initialAgeMicros,
                 newRoute);
     }
@@ -125,7 +119,6 @@ record FixRequest(
             @Nullable Refusal newRefusal,
             @Nullable EventId newPendingEventId,
             long newAcceptanceMicros,
-            long newRelayMicros,
             long newInitialAgeMicros) {
         return new FixRequest(
                 id,
@@ -139,7 +132,6 @@ record FixRequest(
                 newRefusal,
                 newPendingEventId,
                 newAcceptanceMicros,
-                newRelayMicros,
                 newInitialAgeMicros,
                 route);
     }
@@ -147,14 +139,6 @@ record FixRequest(
     /** Returns the age of the client's message at the time of {@code currentRequestId}. */
     Duration computeAge(long currentRequestId) {
         return Duration.of(initialAgeMicros + Math.max(0, currentRequestId - id), ChronoUnit.MICROS);
-    }
-
-    boolean isCoveredByRelay() {
-        return relayMicros != 0;
-    }
-
-    boolean isAcceptedMassCancel() {
-        return isAnsweredMassCancel() || isCoveredByRelay();
     }
 
     boolean isAnsweredMassCancel() {
@@ -227,9 +211,6 @@ record FixRequest(
                 .addValue("refusal", refusal)
                 .addValue("route", route)
                 .addNumber("acceptanceMicros", acceptanceMicros);
-        if (isCoveredByRelay()) {
-            json.addNumber("relayMicros", relayMicros);
-        }
         if (initialAgeMicros != 0) {
             json.addNumber("initialAgeMicros", initialAgeMicros);
         }

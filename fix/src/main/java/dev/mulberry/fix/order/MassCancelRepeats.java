@@ -2,10 +2,7 @@ package dev.mulberry.fix.order;
 
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.fix.loop.GroupCommit;
-import dev.mulberry.fix.loop.PagedTask;
 import dev.mulberry.protocol.Instrument;
-import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -27,53 +24,19 @@ final class MassCancelRepeats {
         this.commit = commit;
     }
 
-    /** Stores the time of this site's acceptance. Until {@link #recordAnswer}, a logon treats it like that of a relay. */
-    void recordAcceptance(long requestId) {
-        orders.findOpenRequest(requestId)
-                .filter(request -> !request.isAcceptedMassCancel())
-                .ifPresent(request -> orders.addRequest(request.withRelayTime(readClockMicros())));
-    }
-
     void recordAnswer(long requestId) {
         FixRequest massCancel = orders.findRequest(requestId).orElseThrow();
-        orders.addRequest(massCancel.withAcceptance(
-                massCancel.isCoveredByRelay() ? massCancel.relayMicros() : readClockMicros()));
+        orders.addRequest(massCancel.withAcceptance(readClockMicros()));
         closeSuperseded(massCancel);
     }
 
-    /** Returns a task that stores another site's acceptance with {@code massCancel}, and with the earlier mass cancels that it covers. */
-    PagedTask recordRelay(MassCancel massCancel) {
-        long timeMicros = readClockMicros();
-        return orders.scanOpenRequests(request -> {
-            boolean inScope = request.terms() == null
-                    ? massCancel.instrument() == null
-                    : request.terms().isInScope(massCancel.instrument());
-            if (inScope
-                    && request.id() <= massCancel.requestId()
-                    && request.kind() == FixRequest.Kind.MASS_CANCEL
-                    && !request.isCoveredByRelay()) {
-                orders.addRequest(request.withRelayTime(timeMicros));
-            }
-        });
-    }
-
-    /** Gives the client library the age of {@code massCancel}. The caller then sends it, because a repeat gets no answer. */
-    void restoreRelayAge(FixRequest massCancel) {
-        sendRepeat(massCancel, computeAge(massCancel.relayMicros()));
-    }
-
     void repeatMassCancel(FixRequest massCancel) {
-        Duration age = computeAge(massCancel.acceptanceMicros());
-        if (age.compareTo(OrderStore.RETENTION) > 0) {
+        if (readClockMicros() - massCancel.acceptanceMicros() > TimeUnit.MICROSECONDS.convert(OrderStore.RETENTION)) {
             orders.closeRequest(massCancel.id());
         } else {
             closeSuperseded(massCancel);
-            sendRepeat(massCancel, age);
+            commit.deferOutput(() -> venue.repeatMassCancel(new MassCancel(massCancel.id(), massCancel.getScope())));
         }
-    }
-
-    private void sendRepeat(FixRequest massCancel, Duration age) {
-        commit.deferOutput(() -> venue.repeatMassCancel(new MassCancel(massCancel.id(), massCancel.getScope()), age));
     }
 
     private void closeSuperseded(FixRequest massCancel) {
@@ -81,10 +44,6 @@ final class MassCancelRepeats {
             orders.closeRequest(Math.min(knownId, addedId));
             return Math.max(knownId, addedId);
         });
-    }
-
-    private static Duration computeAge(long timeMicros) {
-        return Duration.of(Math.max(0, readClockMicros() - timeMicros), ChronoUnit.MICROS);
     }
 
     private static long readClockMicros() {

@@ -1,7 +1,6 @@
 package dev.mulberry.fix.order;
 
 import dev.mulberry.client.InstrumentDirectory;
-import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.fix.loop.GroupCommit;
 import dev.mulberry.fix.loop.MemoryBudget;
 import dev.mulberry.fix.loop.PagedTask;
@@ -98,14 +97,6 @@ public final class OrderEntry {
     PagedTask onSiteReachabilityChanged(int site, boolean reachable) {
         output.accept(sites.recordChange(site, reachable));
         return pendingQuotes.getReplacedSides().onReachabilityChanged();
-    }
-
-    void recordMassCancelAcceptance(long requestId) {
-        venue.recordMassCancelAcceptance(requestId);
-    }
-
-    PagedTask recordMassCancelRelay(MassCancel massCancel) {
-        return venue.recordMassCancelRelay(massCancel);
     }
 
     void abortReplacements() {

@@ -4,7 +4,6 @@ import dev.mulberry.client.InstrumentDirectory;
 import dev.mulberry.client.MulberryClient;
 import dev.mulberry.client.Session;
 import dev.mulberry.client.model.EventId;
-import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Request;
@@ -43,7 +42,6 @@ public final class VenueBridge implements SessionListener {
     private final InstrumentDirectory directory;
     private final ReportCursor.ResumePoint resumePoint;
     private final StepQueue steps;
-    private final StepQueue relaySteps;
     private final boolean cancelsOnDisconnect;
     private final Consumer<String> logoutAction;
     private final CompletableFuture<Session> connectedSession;
@@ -65,13 +63,11 @@ public final class VenueBridge implements SessionListener {
             boolean cancelsOnDisconnect,
             ReportCursor.ResumePoint resumePoint,
             StepQueue steps,
-            StepQueue relaySteps,
             Consumer<String> logoutAction) {
 
         this.directory = client.getInstrumentDirectory();
         this.resumePoint = resumePoint;
         this.steps = steps;
-        this.relaySteps = relaySteps;
         this.cancelsOnDisconnect = cancelsOnDisconnect;
         this.logoutAction = logoutAction;
         this.connectedSession = client.connect(siteAddresses, options.withResumeToken(resumePoint.token()), this);
@@ -174,18 +170,10 @@ public final class VenueBridge implements SessionListener {
 
     @Override
     public void onMassCancelAccepted(Request request) {
-        relaySteps.addStep(() -> getOrders().recordMassCancelAcceptance(request.requestId()));
         steps.addTask(0, PagedTask.createLazily(() -> {
             getOrders().recordAcknowledgement(request.requestId());
             return getReports().onMassCancelAccepted(request.requestId());
         }));
-    }
-
-    @Override
-    public void onCancelRelayed(Request cancel, int site) {
-        if (cancel instanceof MassCancel massCancel) {
-            relaySteps.addTask(0, PagedTask.createLazily(() -> getOrders().recordMassCancelRelay(massCancel)));
-        }
     }
 
     @Override

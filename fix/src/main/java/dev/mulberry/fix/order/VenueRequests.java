@@ -2,7 +2,6 @@ package dev.mulberry.fix.order;
 
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.LogonDetails;
-import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.fix.loop.GroupCommit;
 import dev.mulberry.fix.loop.MemoryBudget;
@@ -120,16 +119,8 @@ final class VenueRequests {
                 .withRoute(route));
     }
 
-    void recordMassCancelAcceptance(long requestId) {
-        massCancelRepeats.recordAcceptance(requestId);
-    }
-
     void recordMassCancelAnswer(long requestId) {
         massCancelRepeats.recordAnswer(requestId);
-    }
-
-    PagedTask recordMassCancelRelay(MassCancel massCancel) {
-        return massCancelRepeats.recordRelay(massCancel);
     }
 
     /** Remembers a message that the gateway itself has rejected. */
@@ -181,7 +172,6 @@ final class VenueRequests {
         long currentRequestId = venue.nextRequestId();
         Set<Long> orderIdsWithCancel = new HashSet<>();
         MassCancelScopes openMassCancels = new MassCancelScopes();
-        MassCancelScopes relayedMassCancels = new MassCancelScopes();
         PagedTask massCancelScan = orders.scanOpenRequests(request -> {
             if (request.kind() == Kind.MASS_CANCEL) {
                 openMassCancels.addMassCancel(request);
@@ -210,19 +200,16 @@ final class VenueRequests {
             } else if (request.createsOrder() || request.kind() == Kind.AMEND) {
                 unrepeatableHandler.accept(request);
             } else {
-                if (request.isCoveredByRelay()) {
-                    massCancelRepeats.restoreRelayAge(request);
-                    relayedMassCancels.addMassCancel(request);
-                }
                 resentRequestIds.add(request.id());
                 sendAfterCommit(request.toVenueRequest(), age);
             }
         });
-        // The site that made a cancel pending may have been lost before the others imported it.
+        // The site that made a cancel pending may have been lost before the others imported it. A mass cancel spares
+        // an order that ran after it, which the earlier connection was cancelling by name.
         return massCancelScan.andThen(requestScan).andThen(orders.scanOpenOrders(order -> {
             boolean withdrawn = order.quote() != null && order.quote().withdrawn();
-            boolean coveredByRelay = relayedMassCancels.coversRequest(order.liveRequestId(), order.terms());
-            if ((withdrawn || coveredByRelay || order.state() == FixOrder.State.PENDING_CANCEL)
+            boolean coveredByMassCancel = openMassCancels.coversRequest(order.liveRequestId(), order.terms());
+            if ((withdrawn || coveredByMassCancel || order.state() == FixOrder.State.PENDING_CANCEL)
                     && !orderIdsWithCancel.contains(order.id())) {
                 cancelOrder(order);
             }

@@ -22,7 +22,7 @@ public interface VenueSession {
     /** {@code age} counts towards the request timeout. */
     void send(Request request, Duration age);
 
-    void repeatMassCancel(MassCancel massCancel, Duration age);
+    void repeatMassCancel(MassCancel massCancel);
 
     CompletableFuture<List<Report>> getRequestStatus(Instrument instrument, long requestId);
 
@@ -48,8 +48,8 @@ public interface VenueSession {
             }
 
             @Override
-            public void repeatMassCancel(MassCancel massCancel, Duration age) {
-                session.repeatMassCancel(massCancel, age);
+            public void repeatMassCancel(MassCancel massCancel) {
+                session.repeatMassCancel(massCancel, Duration.ZERO);
             }
 
             @Override

@@ -121,6 +121,12 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
         return type.cast(sentRequests.remove());
     }
 
+    List<Request> takeAllRequests() {
+        List<Request> requests = List.copyOf(sentRequests);
+        sentRequests.clear();
+        return requests;
+    }
+
     Duration getLastSentAge() {
         return lastSentAge;
     }
@@ -221,7 +227,7 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
     }
 
     @Override
-    public void repeatMassCancel(MassCancel massCancel, Duration age) {
+    public void repeatMassCancel(MassCancel massCancel) {
         sentRequests.add(massCancel);
     }
 

@@ -70,7 +70,6 @@ class StoredRecordsTest {
                         new FixRequest.Refusal(25, Reason.HALTED, text),
                         eventId,
                         26,
-                        29,
                         30,
                         new Route(text)),
                 new FixRequest(19, FixRequest.Kind.MASS_CANCEL, text, 0, 0, 0, null),
