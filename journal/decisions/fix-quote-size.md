@@ -3,7 +3,8 @@
 ## Problem
 
 A quote with a size cancels the previous side's posting and posts another. Release 0.6.0 answered as soon as its own site had done both. Other sites filled the old posting
-until they heard, on top of the new size: for half a round trip normally, and for the whole of a partition. A reviewer (a model) found it by reading. REPRO
+until they heard, on top of the new size: for half a round trip normally, and for the whole of a partition. A reviewer (a model) found it by reading. With separate processes and site c partitioned, a dealer whose
+quote of 900 had been accepted then sold 992.
 
 One more case limits the options. A fill that another site made just *before* the quote [must not reduce it](../bugs/fix/fix-refreshed-quote-loses-size.md). The gateway receives that fill
 and one made just after the quote in the same way, and clocks differ by more than the flight time. The only boundary that the gateway controls and the dealer sees is the answer.

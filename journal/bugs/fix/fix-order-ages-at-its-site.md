@@ -10,4 +10,4 @@
 
 **Cost.** A new field in stored requests.
 
-**Open.** An order carries no deadline, so one that expires in the socket of a paused node still fills. `PausedNodeTest` is expected to fail.
+**Closed in 0.7.0.** An order that expired in the socket of a paused node still filled. It now carries its expiry time, which the engine enforces (`PausedNodeTest`).

@@ -1,9 +1,9 @@
 package dev.mulberry.cli;
 
-import dev.mulberry.fix.store.SqliteLibrary;
 import dev.mulberry.fix.FixGateway;
 import dev.mulberry.fix.FixSettings;
 import dev.mulberry.fix.order.FieldRules;
+import dev.mulberry.fix.store.SqliteLibrary;
 import dev.mulberry.server.AsyncLogStream;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.deployment.NativeLibraries;

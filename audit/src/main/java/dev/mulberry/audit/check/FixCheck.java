@@ -8,8 +8,10 @@ import dev.mulberry.protocol.Reason;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -32,6 +34,7 @@ import quickfix.field.OrigClOrdID;
 import quickfix.field.PartyID;
 import quickfix.field.Price;
 import quickfix.field.QuoteID;
+import quickfix.field.QuoteStatus;
 import quickfix.field.SecondaryExecID;
 import quickfix.field.SecurityID;
 import quickfix.field.Side;
@@ -61,6 +64,7 @@ final class FixCheck {
         checkCounterparties(history);
         Map<String, List<Fields>> quotesById =
                 groupByTag(session.requests().stream().filter(FixCheck::isQuote), QuoteID.FIELD);
+        checkFillsAfterQuoteAnswers(quotesById);
         groupByTag(streamAnswers(MsgType.FIELD, MsgType.EXECUTION_REPORT), OrderID.FIELD)
                 .forEach((orderId, reports) -> {
                     if (!orderId.equals("NONE")
@@ -175,6 +179,40 @@ final class FixCheck {
                         () -> quote + " got " + reports);
             }
         }
+    }
+
+    /**
+     * After a quote's acceptance, its own fills and those of any one earlier quote are together within its size. The fills
+     * of several earlier quotes need not be: a partitioned site reports late what it filled before the answer.
+     */
+    private void checkFillsAfterQuoteAnswers(Map<String, List<Fields>> quotesById) {
+        // The generator's QuoteIDs are rising numbers.
+        NavigableMap<Long, Long> laterFillsByQuoteId = new TreeMap<>();
+        for (Fields answer : session.answers().reversed()) {
+            String quoteId = answer.getText(QuoteID.FIELD);
+            if (answer.hasValue(ExecType.FIELD, ExecType.TRADE)
+                    && quotesById.containsKey(answer.getText(ClOrdID.FIELD))) {
+                laterFillsByQuoteId.merge(answer.getNumber(ClOrdID.FIELD), answer.getNumber(LastQty.FIELD), Long::sum);
+            } else if (session.currentQuoteIds().contains(quoteId) && isLiveQuoteAnswer(answer)) {
+                Fields quote = Objects.requireNonNull(quotesById.get(quoteId)).getFirst();
+                long id = answer.getNumber(QuoteID.FIELD);
+                long earlierQuantity =
+                        laterFillsByQuoteId.headMap(id).values().stream().reduce(0L, Math::max);
+                long ownQuantity = laterFillsByQuoteId.getOrDefault(id, 0L);
+                findings.verifyRule(
+                        Rule.FIX_QUOTE_FILLS_WITHIN_TERMS,
+                        ownQuantity + earlierQuantity <= quote.getNumber(OfferSize.FIELD),
+                        () -> "after its answer, " + quote + " filled " + ownQuantity + " and an earlier quote "
+                                + earlierQuantity);
+            }
+        }
+    }
+
+    /** A quote that traded before its rejection also has QuoteStatus 0, with a reason in Text. */
+    private static boolean isLiveQuoteAnswer(Fields answer) {
+        String text = answer.getText(Text.FIELD);
+        return answer.hasValue(QuoteStatus.FIELD, QuoteStatus.ACCEPTED)
+                && (text.isEmpty() || text.startsWith("not final"));
     }
 
     private void checkContradiction(Fields request, List<Fields> answers) {

@@ -8,8 +8,14 @@ import java.util.Set;
  * The application messages that one FIX session sent and received, each list in sequence order.
  *
  * @param resentIds the ClOrdIDs and QuoteIDs of the requests that were sent again with PossDupFlag
+ * @param currentQuoteIds the QuoteIDs whose answer arrived before the next quote was sent
  */
-public record FixLog(int accountId, List<Fields> requests, List<Fields> answers, Set<String> resentIds) {
+public record FixLog(
+        int accountId,
+        List<Fields> requests,
+        List<Fields> answers,
+        Set<String> resentIds,
+        Set<String> currentQuoteIds) {
     /** The message type and the body of one message. */
     public record Fields(Map<Integer, String> valuesByTag) {
         /** Returns the empty string if the message lacks {@code tag}. */

@@ -57,6 +57,8 @@ final class FixInitiator extends ApplicationAdapter {
     private final Queue<Fields> requests = new ConcurrentLinkedQueue<>();
     private final Queue<Fields> answers = new ConcurrentLinkedQueue<>();
     private final Set<String> resentIds = ConcurrentHashMap.newKeySet();
+    private final Set<String> currentQuoteIds = ConcurrentHashMap.newKeySet();
+    private volatile String lastQuoteId = "";
 
     FixInitiator(AccountDefinition account, int accountId, String senderSubId) {
         this.accountId = accountId;
@@ -100,6 +102,7 @@ final class FixInitiator extends ApplicationAdapter {
                 .forEach((tag, value) -> (tag == MsgType.FIELD ? message.getHeader() : message).setString(tag, value));
         message.setField(new TransactTime());
         requests.add(request);
+        message.getOptionalString(QuoteID.FIELD).ifPresent(quoteId -> lastQuoteId = quoteId);
         session.send(message);
     }
 
@@ -127,7 +130,12 @@ final class FixInitiator extends ApplicationAdapter {
     }
 
     FixLog getLog() {
-        return new FixLog(accountId, List.copyOf(requests), List.copyOf(answers), Set.copyOf(resentIds));
+        return new FixLog(
+                accountId,
+                List.copyOf(requests),
+                List.copyOf(answers),
+                Set.copyOf(resentIds),
+                Set.copyOf(currentQuoteIds));
     }
 
     @Override
@@ -155,6 +163,7 @@ final class FixInitiator extends ApplicationAdapter {
         message.getGroups(NoPartyIDs.FIELD)
                 .forEach(party -> valuesByTag.put(
                         PartyID.FIELD, party.getOptionalString(PartyID.FIELD).orElseThrow()));
+        message.getOptionalString(QuoteID.FIELD).filter(lastQuoteId::equals).ifPresent(currentQuoteIds::add);
         answers.add(new Fields(valuesByTag));
     }
 

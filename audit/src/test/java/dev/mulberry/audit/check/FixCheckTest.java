@@ -28,6 +28,18 @@ class FixCheckTest extends CheckFixture {
     }
 
     @Test
+    void countsFillOfEarlierQuoteOnlyAfterAnswerOfCurrentOne() {
+        builder.fix.convertToQuote(4);
+        builder.fix.requests.add("35=S|117=2|133=100|135=3");
+        builder.fix.currentQuoteIds.add("2");
+        builder.fix.answers.add("35=AI|117=2|297=0");
+        assertThat(builder.findViolatedRules()).isEmpty();
+
+        builder.fix.answers.addFirst(builder.fix.answers.removeLast());
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.FIX_QUOTE_FILLS_WITHIN_TERMS);
+    }
+
+    @Test
     void rejectsUnknownOutcomeOfResentCancel() {
         builder.fix.requests.add("35=F|11=9|41=8|54=1");
         builder.fix.answers.add("35=j|379=9|58=OUTCOME_UNKNOWN");

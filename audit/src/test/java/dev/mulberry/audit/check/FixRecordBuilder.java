@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 
 /** The valid record of a FIX order that is partly filled, replaced and cancelled. Tests then edit its messages. */
 final class FixRecordBuilder {
+    final Set<String> currentQuoteIds = new HashSet<>();
     final Set<String> resentIds = new HashSet<>();
     final List<String> requests =
             new ArrayList<>(List.of("35=D|11=1|54=1|38=10|44=100", "35=G|11=2|54=1|38=8|44=99", "35=F|11=3"));
@@ -58,8 +59,9 @@ final class FixRecordBuilder {
     }
 
     void checkRecord(Findings findings) {
-        findings.checkFixSession(new FixLog(1, parseMessages(requests), parseMessages(answers), resentIds), history);
-        findings.checkDropCopy(new FixLog(1, List.of(), parseMessages(copies), Set.of()), 0, copiedHistory);
+        findings.checkFixSession(
+                new FixLog(1, parseMessages(requests), parseMessages(answers), resentIds, currentQuoteIds), history);
+        findings.checkDropCopy(new FixLog(1, List.of(), parseMessages(copies), Set.of(), Set.of()), 0, copiedHistory);
     }
 
     private static List<Fields> parseMessages(List<String> messages) {
