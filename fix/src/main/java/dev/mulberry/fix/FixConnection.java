@@ -53,7 +53,10 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
 
     private static final int LOGOUT_POLL_MILLIS = 10;
 
-    /** Bounds the work of a closing connection. A cancel can wait 2 s for earlier lookups, and then for its acknowledgement. */
+    /**
+     * Bounds the work of a closing connection. A cancel can wait 2 s for earlier lookups, and then for its
+     * acknowledgement.
+     */
     private static final int MAX_CLOSE_DELAY_SECONDS = 5;
 
     /** Bounds how long a slow or hung disk postpones cancel-on-disconnect. */
@@ -206,8 +209,8 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     }
 
     /**
-     * Takes no further input, and runs {@code closeAction} once the messages received so far have been processed and the
-     * venue has acknowledged their requests. Called on any thread.
+     * Takes no further input, and runs {@code closeAction} once the messages received so far have been processed and
+     * the venue has acknowledged their requests. Called on any thread.
      */
     private void closeAfterInput(Runnable closeAction) {
         if (closing.getAndSet(true)) {

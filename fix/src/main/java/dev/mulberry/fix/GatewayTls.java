@@ -35,8 +35,8 @@ final class GatewayTls {
     }
 
     /**
-     * Turns session tickets off. BoringSSL sends them together with the first answer, and MINA 2.1.4, under QuickFIX/J 2.3.1,
-     * stops decrypting after a TLS 1.3 ticket, so it never sees the Logon behind it.
+     * Turns session tickets off. BoringSSL sends them together with the first answer, and MINA 2.1.4, under QuickFIX/J
+     * 2.3.1, stops decrypting after a TLS 1.3 ticket, so it never sees the Logon behind it.
      */
     SslHandler createHandler(Channel channel) {
         SslHandler handler = context.newHandler(channel.alloc());

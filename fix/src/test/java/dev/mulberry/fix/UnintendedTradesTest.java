@@ -139,7 +139,7 @@ class UnintendedTradesTest extends SharedVenueFixture {
     }
 
     @Test
-    void aMovedGatewayRepeatsAnAcceptedMassCancelAndSparesLaterPostings() throws Exception {
+    void aMovedGatewayRepeatsAnAcceptedMassCancelWhichEndsAllThatPrecedesIt() throws Exception {
         String account = venue.addAccount(AccountRole.DEALER);
         try (FixClient moved = venue.logOn(2, account, "");
                 FixClient other = venue.logOn(0, account, "")) {
@@ -148,16 +148,14 @@ class UnintendedTradesTest extends SharedVenueFixture {
             venue.getCluster().applyFault(Fault.parse("partition", "c", ""));
             moved.sendRequest("q", "11=all|530=7");
             moved.expectMessage("35=r|531=7");
-            // A mass cancel also covers the postings of the next second, and of its repeat's delay.
-            Thread.sleep(Duration.ofSeconds(5));
             other.sendRequest("D", "11=later|54=2|40=2|44=101|38=900|" + bond);
             other.expectMessage("150=0");
 
             venue.crashAndRestartGateway(2, 0);
             moved.logOn(venue.openSocket(2), PASSWORD_FIELD).expectMessage("35=A");
 
-            other.expectMessage("150=6|11=earlier");
-            assertThat(countOfferLevels()).isOne();
+            assertThat(other.receiveMessage() + other.receiveMessage()).contains("|11=earlier|", "|11=later|");
+            assertThat(countOfferLevels()).isZero();
             moved.sendMessage("H", "11=none|790=next|54=2|" + bond);
             moved.expectMessage("790=next");
         } finally {

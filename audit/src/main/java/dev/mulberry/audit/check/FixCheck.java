@@ -152,8 +152,8 @@ final class FixCheck {
     }
 
     /**
-     * Only a resent order, replace or quote may get OUTCOME_UNKNOWN. The audit's gateway keeps its directory, so no copy of
-     * that request has run, and it has no other answer.
+     * Only a resent order, replace or quote may get OUTCOME_UNKNOWN. The audit's gateway keeps its directory, so no
+     * copy of that request has run, and it has no other answer.
      */
     private void checkUnknownResend(Fields request, String id, List<Fields> answers) {
         findings.verifyRule(
@@ -182,8 +182,8 @@ final class FixCheck {
     }
 
     /**
-     * After a quote's acceptance, its own fills and those of any one earlier quote are together within its size. The fills
-     * of several earlier quotes need not be: a partitioned site reports late what it filled before the answer.
+     * After a quote's acceptance, its own fills and those of any one earlier quote are together within its size. The
+     * fills of several earlier quotes need not be: a partitioned site reports late what it filled before the answer.
      */
     private void checkFillsAfterQuoteAnswers(Map<String, List<Fields>> quotesById) {
         // The generator's QuoteIDs are rising numbers.

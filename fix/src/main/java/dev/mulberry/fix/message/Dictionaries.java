@@ -15,8 +15,8 @@ final class Dictionaries {
     private static final String SECURITY_TYPE_ELEMENT = "<field number=\"167\" name=\"SecurityType\" type=\"STRING\">";
 
     /** FIX 4.4 deprecates these values. QuickFIX/J's dictionary omits them, and other engines' do not. */
-    private static final String DEPRECATED_SECURITY_TYPES =
-            "<value enum=\"UST\" description=\"US_TREASURY_NOTE\"/><value enum=\"USTB\" description=\"US_TREASURY_BILL\"/>";
+    private static final String DEPRECATED_SECURITY_TYPES = "<value enum=\"UST\" description=\"US_TREASURY_NOTE\"/>"
+            + "<value enum=\"USTB\" description=\"US_TREASURY_BILL\"/>";
 
     private Dictionaries() {}
 

@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
  * Splits a byte stream into messages with a correct BodyLength and CheckSum. Garbled bytes are skipped up to the next
  * BeginString, and the sequence gap then causes a resend. A garbled or oversized first message is an error.
  *
- * <p>A later message above {@link Framing#MAX_MESSAGE_BYTES} is truncated to one byte more than that, which suffices for
- * its Reject. It must use up its sequence number, or the client would resend it for ever, ahead of its cancels.
+ * <p>A later message above {@link Framing#MAX_MESSAGE_BYTES} is truncated to one byte more than that, which suffices
+ * for its Reject. It must use up its sequence number, or the client would resend it for ever, ahead of its cancels.
  */
 public final class FixFrameDecoder extends ByteToMessageDecoder {
     private static final Logger LOGGER = LoggerFactory.getLogger(FixFrameDecoder.class);

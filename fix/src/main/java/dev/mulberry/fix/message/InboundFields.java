@@ -190,7 +190,10 @@ public sealed class InboundFields permits InboundMessage {
                 "tag " + tag + " (" + InboundMessage.getDictionary().getFieldName(tag) + ") is not supported");
     }
 
-    /** Returns the national number in {@code isin} with each possible amount of padding removed, or nothing for another name. */
+    /**
+     * Returns the national number in {@code isin} with each possible amount of padding removed, or nothing for another
+     * name.
+     */
     private static List<String> listNationalNumbers(String isin) {
         Matcher matcher = ISIN.matcher(isin);
         if (!matcher.matches()) {

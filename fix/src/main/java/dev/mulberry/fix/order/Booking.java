@@ -18,7 +18,10 @@ import quickfix.field.PartyRole;
 import quickfix.field.PartySubID;
 import quickfix.field.PartySubIDType;
 
-/** The Account, Parties and route of an order or quote, which its reports repeat. The venue never sees them. Stored as JSON. */
+/**
+ * The Account, Parties and route of an order or quote, which its reports repeat. The venue never sees them. Stored as
+ * JSON.
+ */
 record Booking(
         String account, List<Party> parties, @Nullable Route route) {
     record Party(String id, String idSource, String role, List<SubId> subIds) {

@@ -114,8 +114,9 @@ import quickfix.field.UnderlyingSecurityIDSource;
 import quickfix.field.UnderlyingSymbol;
 
 /**
- * The fields that an order, replace or quote may have. Each is honoured, has the value that the venue implies, or changes
- * nothing about the trade. Every other field is refused, because ignoring it could trade on other terms than the client's.
+ * The fields that an order, replace or quote may have. Each is honoured, has the value that the venue implies, or
+ * changes nothing about the trade. Every other field is refused, because ignoring it could trade on other terms than
+ * the client's.
  */
 public final class FieldRules {
     /** The unit of all prices at the venue. The venue itself compares them as plain numbers. */

@@ -42,7 +42,8 @@ record FixOrder(
      * @param appliedRepriceId the last of those that the venue has applied, or 0
      * @param withdrawn whether the dealer has replaced or cancelled the quote
      * @param rejected whether the gateway has sent its cancel because the venue refused a part of the quote
-     * @param size the quoted size, of which a part may be withheld from the posting. 0 if a release up to 0.6.0 posted it
+     * @param size the quoted size, of which a part may be withheld from the posting. 0 if a release up to 0.6.0 posted
+     *     it
      * @param cancelEventId the first event that reported its cancel as pending, if any
      */
     @JsonIgnoreProperties("requestedPrice")

@@ -21,7 +21,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One request to the venue. It is stored before it is sent, so that a later connection can look it up or resend it. Stored as JSON.
+ * One request to the venue. It is stored before it is sent, so that a later connection can look it up or resend it.
+ * Stored as JSON.
  *
  * @param clOrdId empty for a request that the gateway makes by itself
  * @param site the site to which it was first sent

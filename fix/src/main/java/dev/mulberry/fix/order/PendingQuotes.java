@@ -18,9 +18,9 @@ import quickfix.field.ExecType;
 import quickfix.field.Text;
 
 /**
- * Answers each quote message once the venue has answered all requests that it caused, and the sides that it replaces can no
- * longer trade on top of its sizes. What is awaited follows from the stored requests and orders, so a later connection
- * continues where this one ends.
+ * Answers each quote message once the venue has answered all requests that it caused, and the sides that it replaces
+ * can no longer trade on top of its sizes. What is awaited follows from the stored requests and orders, so a later
+ * connection continues where this one ends.
  */
 final class PendingQuotes {
     private static final class Batch {

@@ -25,12 +25,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps what trades after a quote's answer within the quote's size, although other sites fill the sides that it replaces
- * until they have imported their cancels.
+ * Keeps what trades after a quote's answer within the quote's size, although other sites fill the sides that it
+ * replaces until they have imported their cancels.
  *
- * <p>Normally those cancels are final after one round trip, and the answer just waits for them. For one that is overdue,
- * a query measures the {@link Exposure} at the sites that lack it. That much is withheld from the current side and from
- * later ones, until the cancel is final.
+ * <p>Normally those cancels are final after one round trip, and the answer just waits for them. For one that is
+ * overdue, a query measures the {@link Exposure} at the sites that lack it. That much is withheld from the current side
+ * and from later ones, until the cancel is final.
  */
 final class ReplacedSides {
     /** Several round trips. */
@@ -65,7 +65,9 @@ final class ReplacedSides {
 
     private final Map<Key, Predecessors> predecessorsByKey = new HashMap<>();
 
-    /** What unreachable sites hold of the current sides. With it, even the first replacement in a partition is reduced. */
+    /**
+     * What unreachable sites hold of the current sides. With it, even the first replacement in a partition is reduced.
+     */
     private final Map<Long, Exposure> exposuresByCurrentId = new HashMap<>();
 
     private final Set<Key> dueKeys = new LinkedHashSet<>();
@@ -96,9 +98,8 @@ final class ReplacedSides {
     /** Returns a task that finds the replaced sides of earlier connections. */
     PagedTask resumeTracking() {
         return orders.scanOpenOrders(order -> {
-            if (order.quote() != null
-                    && findLastSide(Key.of(order.terms())) instanceof FixOrder last
-                    && last.id() != order.id()) {
+            FixOrder last = order.quote() == null ? null : findLastSide(Key.of(order.terms()));
+            if (last != null && last.id() != order.id()) {
                 trackPredecessor(order);
             }
         });
@@ -107,7 +108,8 @@ final class ReplacedSides {
     /** Records that a side with {@code terms} replaces the last one, and returns the quantity to post. */
     long beginReplacement(Terms terms) throws RequestRefusal {
         Key key = Key.of(terms);
-        if (findLastSide(key) instanceof FixOrder last && last.canFill()) {
+        FixOrder last = findLastSide(key);
+        if (last != null && last.canFill()) {
             trackPredecessor(last);
         }
         Predecessors predecessors = predecessorsByKey.get(key);
@@ -121,7 +123,9 @@ final class ReplacedSides {
         return terms.quantity() - withheldQuantity;
     }
 
-    /** Returns whether {@code side} and its predecessors can together fill no more than its quote's size from now on. */
+    /**
+     * Returns whether {@code side} and its predecessors can together fill no more than its quote's size from now on.
+     */
     boolean isWithinSize(FixOrder side) {
         Predecessors predecessors = predecessorsByKey.get(Key.of(side.terms()));
         FixOrder.QuoteSide quote = Objects.requireNonNull(side.quote());
@@ -136,9 +140,9 @@ final class ReplacedSides {
 
     /** Call after any change to the order or to one of its requests. */
     void onOrderChanged(long orderId) {
-        if (predecessorsByKey.isEmpty()
-                || !(orders.findOrder(orderId).orElse(null) instanceof FixOrder order)
-                || order.quote() == null) {
+        FixOrder order =
+                predecessorsByKey.isEmpty() ? null : orders.findOrder(orderId).orElse(null);
+        if (order == null || order.quote() == null) {
             return;
         }
         Key key = Key.of(order.terms());
@@ -213,7 +217,10 @@ final class ReplacedSides {
         }
     }
 
-    /** The result queues behind the reports that precede it. The next call of {@link #measureOverdueSides} repeats a failed query. */
+    /**
+     * The result queues behind the reports that precede it. The next call of {@link #measureOverdueSides} repeats a
+     * failed query.
+     */
     private void startQuery(Key key) {
         List<FixOrder> overdueSides = listOverdueSides(key);
         CompletableFuture<List<Integer>> pendingSites = queryPendingSites(overdueSides);
@@ -258,8 +265,9 @@ final class ReplacedSides {
                 predecessors.addExposure(side.id(), measureExposure(side, quotasById.get(side.id()), pendingSites));
             }
         }
+        FixOrder last = findLastSide(key);
         if (!sites.listUnreachableSites().isEmpty()
-                && findLastSide(key) instanceof FixOrder last
+                && last != null
                 && last.isCurrentQuote()
                 && quotasById.containsKey(last.id())) {
             exposuresByCurrentId.put(
@@ -268,7 +276,9 @@ final class ReplacedSides {
         reviewLastSide(key);
     }
 
-    /** A posting that this site lacks either never ran, or ran at the session's previous site and may be whole there. */
+    /**
+     * A posting that this site lacks either never ran, or ran at the session's previous site and may be whole there.
+     */
     private Exposure measureExposure(FixOrder side, @Nullable PostingQuota quota, List<Integer> pendingSites) {
         int localSite = venue.getLogon().getSite();
         if (quota != null) {
@@ -280,9 +290,13 @@ final class ReplacedSides {
                 : Exposure.ofUnlocatedQuantity(side.computeLeavesQuantity());
     }
 
-    /** Reduces the current side if it exceeds what the exposure leaves of its size, and cancels it if that is impossible. */
+    /**
+     * Reduces the current side if it exceeds what the exposure leaves of its size, and cancels it if that is
+     * impossible.
+     */
     private void reviewLastSide(Key key) {
-        if (!(findLastSide(key) instanceof FixOrder side)) {
+        FixOrder side = findLastSide(key);
+        if (side == null) {
             return;
         }
         Predecessors predecessors = predecessorsByKey.get(key);
@@ -314,7 +328,9 @@ final class ReplacedSides {
         return orders.findQuote(key.instrument().symbol(), key.side()).orElse(null);
     }
 
-    /** Returns the highest lifetime total of {@code side}. Releases up to 0.6.0 stored no size, and withheld nothing. */
+    /**
+     * Returns the highest lifetime total of {@code side}. Releases up to 0.6.0 stored no size, and withheld nothing.
+     */
     private static long computeAllowedQuantity(FixOrder side, Predecessors predecessors) {
         long size = Objects.requireNonNull(side.quote()).size();
         return size == 0 ? side.terms().quantity() : size - predecessors.exposure.sumQuantity();

@@ -162,9 +162,9 @@ final class VenueRequests {
 
     /**
      * Returns a task that continues the requests that an earlier connection left without an answer. It resends cancels
-     * and mass cancels, but no order or amend: the directory may be a backup, and the client may have received a refusal
-     * since. It places no trader's replacement either, because a mass cancel or cancel-on-disconnect may have run while
-     * the venue held neither version of the order.
+     * and mass cancels, but no order or amend: the directory may be a backup, and the client may have received a
+     * refusal since. It places no trader's replacement either, because a mass cancel or cancel-on-disconnect may have
+     * run while the venue held neither version of the order.
      *
      * @param unrepeatableHandler receives each order, amend or replacement that may have run
      */

@@ -7,7 +7,9 @@ import java.time.Duration;
  * timer restarts at each Logon, so it misses a client that keeps logging on and failing.
  */
 public final class DisconnectTimer {
-    /** The venue's timer starts once the gateway has closed the venue session, which can follow the connection's end. */
+    /**
+     * The venue's timer starts once the gateway has closed the venue session, which can follow the connection's end.
+     */
     private static final Duration VENUE_TIMER_MARGIN = Duration.ofSeconds(2);
 
     private enum State {

@@ -6,7 +6,10 @@ import java.nio.file.Path;
 import org.agrona.IoUtil;
 import org.sqlite.SQLiteJDBCLoader;
 
-/** Loads SQLite's native library. Its driver deletes the unpacked copy only at a normal exit, and never one of a killed process. */
+/**
+ * Loads SQLite's native library. Its driver deletes the unpacked copy only at a normal exit, and never one of a killed
+ * process.
+ */
 public final class SqliteLibrary {
     private static final String DIRECTORY_PROPERTY = "org.sqlite.tmpdir";
 

@@ -34,7 +34,9 @@ class MassCancelRepeatsTest extends OrderEntryTestBase {
         session.expectMessages("35=r|11=all|531=7");
     }
 
-    /** The site may have run the posting after another site's copy of the mass cancel, whose resend then ends nothing. */
+    /**
+     * The site may have run the posting after another site's copy of the mass cancel, whose resend then ends nothing.
+     */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void onlyTheEarlierPostingsOfItsScopeAreCancelledByName(boolean coveredIsAnswered) throws IOException {

@@ -14,7 +14,9 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A bid of 900 is live, of which sites 1 and 2 hold 300 each. After a later quote's answer, at most its size may trade. */
+/**
+ * A bid of 900 is live, of which sites 1 and 2 hold 300 each. After a later quote's answer, at most its size may trade.
+ */
 class ReplacedSidesTest extends OrderEntryTestBase {
     private static final List<Long> SHARES = List.of(200L, 200L, 200L);
     private static final List<Long> RESERVES = List.of(100L, 100L, 100L);
