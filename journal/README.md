@@ -78,6 +78,8 @@ describes its own time. The [manual](../README.md#documentation) describes today
 | [What slows a report stream?](decisions/report-flow-control.md) | A byte limit that the client moves | Yes |
 | [How does the FIX gateway survive a crash?](decisions/fix-gateway.md) | One transaction for everything, with output held until its commit | Yes |
 | [What if a FIX order is resent?](decisions/fix-resends.md) | One with an unknown id is never placed | Yes |
+| [Which FIX fields are accepted?](decisions/fix-field-allow-list.md) | Those on an allow-list, with one price unit and currency | Yes |
+| [How much can a replaced FIX quote sell?](decisions/fix-quote-size.md) | Its size, counted from its answer | Yes |
 | [Which FIX session layer?](decisions/fix-sessions.md) | Our own, with QuickFIX/J's parser and dictionary | Yes |
 
 ## Measurements

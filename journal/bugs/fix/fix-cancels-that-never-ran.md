@@ -15,6 +15,9 @@ loop, and now rejects its message too, unless that is a mass cancel.
 A larger limit alone would only move the loop. A client can also fail for causes that the gateway cannot consume, such as a wrong checksum. So `DisconnectTimer` counts
 across connections, and the gateway sends a mass cancel itself if none has processed a message after its Logon.
 
+Two gaps of the first version showed in a second reading. It sent that mass cancel after the logon's recovery, which a connection can end before. And a connection that closed
+before its Logon was answered restarted the venue's timer without counting as a failure.
+
 **Rejected.** Opening the venue session without cancel-on-disconnect until the client has proved itself would need a second logon, since the option is part of it. A TestRequest after each Logon
 would prove an idle client, but would cancel the postings of one that answers late. An idle connection without a gap counts as working instead.
 

@@ -29,7 +29,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,17 +47,6 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     private static final Duration VENUE_CONNECT_TIMEOUT = Duration.ofSeconds(10);
     private static final int REPORT_WINDOW_BYTES = 1 << 20;
 
-    /** Below the 2 s for which common engines await the answer to a Logout. */
-    private static final int MAX_LOGOUT_DELAY_MILLIS = 1_500;
-
-    private static final int LOGOUT_POLL_MILLIS = 10;
-
-    /**
-     * Bounds the work of a closing connection. A cancel can wait 2 s for earlier lookups, and then for its
-     * acknowledgement.
-     */
-    private static final int MAX_CLOSE_DELAY_SECONDS = 5;
-
     /** Bounds how long a slow or hung disk postpones cancel-on-disconnect. */
     private static final int MAX_VENUE_CLOSE_DELAY_MILLIS = 500;
 
@@ -69,7 +57,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     private final ConnectionQueues queues;
     private final CompletableFuture<Boolean> requestsResumed = new CompletableFuture<>();
     private final CompletableFuture<Session> venueSession = new CompletableFuture<>();
-    private final CompletableFuture<Boolean> disconnected = new CompletableFuture<>();
+    private final ConnectionShutdown shutdown;
     private final InstrumentLookups lookups;
     private final Future<?> timer;
     private @Nullable LogonRequest logon;
@@ -80,14 +68,8 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     private int ageSeconds;
     private boolean logoutRequested;
 
-    /** Set on any thread, once the connection takes no further input. */
-    private final AtomicBoolean closing = new AtomicBoolean();
-
     /** Owned by the socket thread. */
     private boolean firstMessageReceived;
-
-    /** Whether a message has followed the first one. */
-    private volatile boolean hasInput;
 
     FixConnection(GatewayContext context, Channel channel) {
         this.context = context;
@@ -103,6 +85,10 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
                 // A future that is incomplete here holds only a pause: no step runs, and so none resumes, before the
                 // logon.
                 paused -> venueSession.thenAccept(venue -> venue.setReportsPaused(paused)));
+        this.shutdown = new ConnectionShutdown(
+                context,
+                queues.getInputSteps(),
+                () -> router == null || router.orders().areRequestsAcknowledged());
         queues.getReportSteps().addStep(() -> requestsResumed, () -> {});
         this.timer = context.eventLoop()
                 .scheduleWithFixedDelay(() -> context.commit().runStep(this::runTimers), 1, 1, TimeUnit.SECONDS);
@@ -110,7 +96,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
 
     @Override
     protected void channelRead0(ChannelHandlerContext handlerContext, String text) {
-        if (closing.get()) {
+        if (shutdown.hasInputEnded()) {
             return;
         }
         InboundMessage message = InboundMessage.parseMessage(text, Instant.now());
@@ -122,7 +108,6 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
             steps.addStep(() -> Objects.requireNonNull(bridge).getVenueSession(), () -> {});
             steps.addTask(() -> awaitClosingPredecessor(message), 0, PagedTask.createLazily(this::completeLogon));
         } else if (message != null) {
-            hasInput = true;
             if (!venueSession.isDone() && channel.config().isAutoRead()) {
                 // Keeps a client that is not authenticated from taking more memory than its first read.
                 channel.config().setAutoRead(false);
@@ -139,7 +124,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     @Override
     public void channelInactive(ChannelHandlerContext handlerContext) {
         closeAfterInput(() -> {
-            if (!disconnected.isDone() && !logoutRequested && session != null && logon != null) {
+            if (!shutdown.isDisconnected() && !logoutRequested && session != null && logon != null) {
                 LOGGER.info("{}: the connection ended without a Logout", logon.getSessionId());
             }
             disconnect();
@@ -173,10 +158,8 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     @Override
     public void onLogoutRequested() {
         logoutRequested = true;
-        runAfterAcknowledgements(
-                MAX_LOGOUT_DELAY_MILLIS,
-                Objects.requireNonNull(bridge).saveResumeToken(),
-                Objects.requireNonNull(session)::confirmLogout);
+        shutdown.runAfterAcknowledgements(
+                Objects.requireNonNull(bridge).saveResumeToken(), Objects.requireNonNull(session)::confirmLogout);
     }
 
     @Override
@@ -186,7 +169,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
 
     @Override
     public void disconnect() {
-        if (!disconnected.complete(true)) {
+        if (!shutdown.recordDisconnect()) {
             return;
         }
         if (disconnectTimer != null) {
@@ -208,27 +191,11 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
         context.commit().deferOutput(channel::close);
     }
 
-    /**
-     * Takes no further input, and runs {@code closeAction} once the messages received so far have been processed and
-     * the venue has acknowledged their requests. Called on any thread.
-     */
+    /** Called on any thread. */
     private void closeAfterInput(Runnable closeAction) {
-        if (closing.getAndSet(true)) {
-            return;
+        if (shutdown.endInput(closeAction)) {
+            runAheadOfSteps(this::scheduleVenueClose);
         }
-        if (!hasInput) {
-            runAheadOfSteps(closeAction);
-            return;
-        }
-        queues.getInputSteps()
-                .addStep(() -> runAfterAcknowledgements(MAX_LOGOUT_DELAY_MILLIS, requestsResumed, closeAction));
-        runAheadOfSteps(() -> {
-            if (!disconnected.isDone()) {
-                scheduleVenueClose();
-                Future<?> timeout = scheduleStep(closeAction, Duration.ofSeconds(MAX_CLOSE_DELAY_SECONDS));
-                disconnected.thenRun(() -> timeout.cancel(false));
-            }
-        });
     }
 
     private void scheduleVenueClose() {
@@ -241,12 +208,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     private CompletableFuture<?> awaitClosingPredecessor(@Nullable InboundMessage logonMessage) {
         FixConnection predecessor =
                 logonMessage == null ? null : context.connections().get(SessionId.of(logonMessage));
-        return predecessor != null && predecessor.closing.get() ? predecessor.disconnected : CompletableFuture.allOf();
-    }
-
-    private Future<?> scheduleStep(Runnable action, Duration delay) {
-        return context.eventLoop()
-                .schedule(() -> context.commit().runStep(action), delay.toNanos(), TimeUnit.NANOSECONDS);
+        return predecessor == null ? CompletableFuture.allOf() : predecessor.shutdown.awaitPendingClose();
     }
 
     private boolean isOrderAccepted(String clOrdId) {
@@ -331,7 +293,6 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
                 new SessionLayer(id, state.messages(), queues.getResendSteps(), memory, InstantSource.system(), this);
         session = layer;
         disconnectTimer = state.disconnectTimer();
-        boolean timerExpired = state.disconnectTimer().recordLogon(System.nanoTime());
         ageSeconds = 0;
         if (!request.continuesExactly(state.messages())) {
             state.restoreGuard().recordDiscontinuity(System.currentTimeMillis());
@@ -359,12 +320,12 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
                 bookFeeds,
                 queues.getQuerySteps(),
                 layer::sendMessage);
-        return venueBridge.start(state.cursor(), orders, bookFeeds::onReport).andThen(PagedTask.of(() -> {
-            if (timerExpired) {
-                runCancelOnDisconnect();
-            }
-            requestsResumed.complete(true);
-        }));
+        PagedTask resumption = venueBridge.start(state.cursor(), orders, bookFeeds::onReport);
+        // In this step, because the connection may end before the next. The resumption skips later requests.
+        if (state.disconnectTimer().recordLogon(System.nanoTime())) {
+            runCancelOnDisconnect();
+        }
+        return resumption.andThen(PagedTask.of(() -> requestsResumed.complete(true)));
     }
 
     private void runCancelOnDisconnect() {
@@ -385,27 +346,11 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
         return Objects.requireNonNull(session).receiveMessage(message);
     }
 
-    /** The venue session ends with the connection, so a cancel that is still on its way would wait for the next logon. */
-    private void runAfterAcknowledgements(int remainingMillis, Future<?> precondition, Runnable action) {
-        if (disconnected.isDone()) {
-            return;
-        }
-        if (remainingMillis <= 0
-                || (precondition.isDone()
-                        && Objects.requireNonNull(router).orders().areRequestsAcknowledged())) {
-            action.run();
-        } else {
-            scheduleStep(
-                    () -> runAfterAcknowledgements(remainingMillis - LOGOUT_POLL_MILLIS, precondition, action),
-                    Duration.ofMillis(LOGOUT_POLL_MILLIS));
-        }
-    }
-
     private void runTimers() {
         ageSeconds++;
         if (session != null && bridge != null) {
             session.runTimers(/* inputWaiting= */ queues.getInputSteps().getQueuedBytes() > 0);
-            if (requestsResumed.isDone() && !disconnected.isDone()) {
+            if (requestsResumed.isDone() && !shutdown.isDisconnected()) {
                 Objects.requireNonNull(router).orders().runTimers();
                 if (Objects.requireNonNull(disconnectTimer).pollExpiry(System.nanoTime(), session.isGapOpen())) {
                     runCancelOnDisconnect();
@@ -426,7 +371,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     }
 
     private void logOut(String reason) {
-        if (disconnected.isDone()) {
+        if (shutdown.isDisconnected()) {
             return;
         }
         if (session != null) {

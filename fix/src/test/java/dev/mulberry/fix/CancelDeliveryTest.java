@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A dealer's postings end although its messages are large, or its connection closes or keeps failing. */
 @Timeout(120)
@@ -94,8 +95,9 @@ class CancelDeliveryTest extends SharedVenueFixture {
         }
     }
 
-    @Test
-    void cancelOnDisconnectRunsForAClientThatKeepsLoggingOnAndFailing() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cancelOnDisconnectRunsForAClientThatKeepsLoggingOnAndFailing(boolean closesAtOnce) throws Exception {
         String bond = venue.addInstrument();
         try (FixGateway gateway = venue.startGateway(GUARDED_GATEWAY, 0, Duration.ofSeconds(3));
                 FixClient dealer = new FixClient(venue.addAccount(AccountRole.DEALER), "")) {
@@ -105,6 +107,11 @@ class CancelDeliveryTest extends SharedVenueFixture {
             dealer.expectMessage("150=0");
 
             while (venue.sumOffers(0, bond) > 0) {
+                if (closesAtOnce) {
+                    // Closes the previous connection without having read its answer.
+                    dealer.logOn(venue.openSocketToPort(port), PASSWORD_FIELD);
+                    continue;
+                }
                 dealer.sendMessage("0", "43=Y|122=20990101-00:00:00");
                 while (!dealer.receiveMessage().contains("|35=5|")) {}
                 dealer.logOn(venue.openSocketToPort(port), PASSWORD_FIELD).expectMessage("35=A");

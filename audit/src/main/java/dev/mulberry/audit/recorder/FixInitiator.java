@@ -39,6 +39,7 @@ import quickfix.field.NoPartyIDs;
 import quickfix.field.PartyID;
 import quickfix.field.Password;
 import quickfix.field.PossDupFlag;
+import quickfix.field.PossResend;
 import quickfix.field.QuoteID;
 import quickfix.field.TransactTime;
 
@@ -56,6 +57,7 @@ final class FixInitiator extends ApplicationAdapter {
     private final Session session;
     private final Queue<Fields> requests = new ConcurrentLinkedQueue<>();
     private final Queue<Fields> answers = new ConcurrentLinkedQueue<>();
+    private final Set<Fields> distinctAnswers = ConcurrentHashMap.newKeySet();
     private final Set<String> resentIds = ConcurrentHashMap.newKeySet();
     private final Set<String> currentQuoteIds = ConcurrentHashMap.newKeySet();
     private volatile String lastQuoteId = "";
@@ -163,8 +165,13 @@ final class FixInitiator extends ApplicationAdapter {
         message.getGroups(NoPartyIDs.FIELD)
                 .forEach(party -> valuesByTag.put(
                         PartyID.FIELD, party.getOptionalString(PartyID.FIELD).orElseThrow()));
+        Fields answer = new Fields(valuesByTag);
+        // A client must discard a copy with PossResend. Only an exact one is discarded, so any other repeat is checked.
+        if (!distinctAnswers.add(answer) && message.getHeader().isSetField(PossResend.FIELD)) {
+            return;
+        }
+        answers.add(answer);
         message.getOptionalString(QuoteID.FIELD).filter(lastQuoteId::equals).ifPresent(currentQuoteIds::add);
-        answers.add(new Fields(valuesByTag));
     }
 
     private static String getType(Message message) {

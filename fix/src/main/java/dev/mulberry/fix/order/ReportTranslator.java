@@ -211,7 +211,12 @@ final class ReportTranslator {
                 restateOrder(order, report);
                 cancelIfExhausted(orders.saveOrder(order.withInDoubtQuantity(report.quantity())));
             }
-            default -> restateOrder(order, report);
+            default -> {
+                // A partitioned site reports at the heal that it suspended a posting, which may have ended meanwhile.
+                if (order.canFill() && (order.quote() == null || !order.quote().withdrawn())) {
+                    restateOrder(order, report);
+                }
+            }
         }
     }
 

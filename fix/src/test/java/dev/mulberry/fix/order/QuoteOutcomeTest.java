@@ -252,6 +252,17 @@ class QuoteOutcomeTest extends OrderEntryTestBase {
         session.expectMessages("150=6", "150=4");
     }
 
+    @Test
+    void aSuspensionIsReportedOnlyOfALiveSide() {
+        Post bid = sendAcceptedQuote("55=BOND");
+        session.deliverReport(bid, ReportType.SUSPENDED);
+        session.deliverReport(bid, ReportType.RESUMED);
+        session.deliverReport(new Cancel(0, bid.instrument(), bid.requestId()), ReportType.CANCELLED);
+        session.deliverReport(bid, ReportType.SUSPENDED);
+
+        session.expectMessages("150=D|58=SUSPENDED: site a", "150=D|58=RESUMED: site a", "150=4|11=first");
+    }
+
     private Post sendAcceptedQuote(String fields) {
         session.receiveQuote("S", "117=first|" + fields + "|132=99|134=100");
         Post bid = session.takeRequest(Post.class);
