@@ -106,6 +106,7 @@
 ## fix
 
 - [A FIX book was older than the session's own report](fix/fix-book-older-than-report.md)
+- [FIX cancels that never ran](fix/fix-cancels-that-never-ran.md)
 - [The FIX gateway accepted a database that had lost transactions](fix/fix-damaged-database-log.md)
 - [The FIX gateway used a damaged row of its database](fix/fix-damaged-database-row.md)
 - [The documented rule for PossResend dropped confirmations](fix/fix-discard-rule-drops-confirmations.md)
