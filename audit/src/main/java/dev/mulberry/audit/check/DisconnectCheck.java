@@ -13,7 +13,8 @@ import java.util.Optional;
 import java.util.Set;
 
 /** Checks the postings of a session with cancel-on-disconnect. The account's other sessions receive their reports. */
-record DisconnectCheck(ShardRecord shard, Findings findings, Map<Long, RequestTrace> tracesById) {
+record DisconnectCheck(
+        ShardRecord shard, Findings findings, Map<Long, RequestTrace> tracesById, MassCancelModel massCancels) {
     void checkPostings(SessionLog session) {
         for (Observation observation : session.observations()) {
             if (observation instanceof Disconnected firstDisconnect) {
@@ -39,10 +40,12 @@ record DisconnectCheck(ShardRecord shard, Findings findings, Map<Long, RequestTr
                 Rule.DISCONNECT_CANCELS_POSTINGS,
                 findReport(posting, Set.of(ReportType.CANCELLED)).isPresent(),
                 () -> firstDisconnect + " " + posting);
-        // The timer of an earlier session at another site may cancel the posting at any time.
+        // The timer of an earlier session at another site may cancel the posting at any time, and so may a close.
         findReport(posting, Set.of(ReportType.CANCEL_PENDING, ReportType.CANCELLED))
                 .filter(cancel ->
                         cancel.isUnsolicited() && cancel.report().eventId().origin() == site)
+                .filter(cancel -> !massCancels.mayBeEndedByOperator(new PostingId(
+                        cancel.report().accountId(), cancel.report().targetRequestId())))
                 .ifPresent(cancel -> findings.verifyRule(
                         Rule.CONNECTION_KEEPS_POSTINGS,
                         cancel.wallNanos() >= firstDisconnect.wallNanos(),

@@ -63,7 +63,7 @@ public final class Findings {
             new ConfirmationCheck(shard, this, tracesById).checkConfirmations(session);
             lostOrderCheck.checkOrders(session);
             new LimitCheck(shard, this, tracesById).checkLimits(session);
-            new DisconnectCheck(shard, this, tracesById).checkPostings(session);
+            new DisconnectCheck(shard, this, tracesById, massCancels).checkPostings(session);
         }
     }
 

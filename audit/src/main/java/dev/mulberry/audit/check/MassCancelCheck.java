@@ -7,11 +7,10 @@ import dev.mulberry.audit.record.Observation.Sent;
 import dev.mulberry.audit.record.ShardRecord;
 import dev.mulberry.audit.record.ShardRecord.SessionLog;
 import dev.mulberry.client.model.Cancel;
+import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Protocol;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -28,7 +27,7 @@ final class MassCancelCheck implements SiteReplay.Listener {
     private final MassCancelModel model;
     private final Findings findings;
     private final Set<MassCancel> appliedMassCancels = new HashSet<>();
-    private final Map<Integer, List<HistoryEvent>> withdrawalsByAccount = new HashMap<>();
+    private final Set<EventId> appliedWithdrawalIds = new HashSet<>();
 
     MassCancelCheck(int site, ShardRecord shard, MassCancelModel model, Findings findings) {
         this.site = site;
@@ -86,10 +85,7 @@ final class MassCancelCheck implements SiteReplay.Listener {
             case String type
             when type.equals("POSTINGS_WITHDRAWN") && isLocal ->
                 model.findByCopy(event).ifPresent(appliedMassCancels::add);
-            case "ACCOUNT_WITHDRAWN" ->
-                withdrawalsByAccount
-                        .computeIfAbsent(event.accountId(), _ -> new ArrayList<>())
-                        .add(event);
+            case "ACCOUNT_WITHDRAWN" -> appliedWithdrawalIds.add(event.eventId());
             case String _ when isLocal -> checkLocalEvent(event);
             default -> {}
         }
@@ -111,14 +107,15 @@ final class MassCancelCheck implements SiteReplay.Listener {
         List<MassCancel> massCancels = model.findMassCancels(start)
                 .filter(appliedMassCancels::contains)
                 .toList();
-        if (!massCancels.isEmpty()
-                || withdrawalsByAccount.containsKey(start.event().accountId())) {
+        boolean isWithdrawn = model.findWithdrawals(start.event())
+                .anyMatch(withdrawal -> appliedWithdrawalIds.contains(withdrawal.eventId()));
+        if (!massCancels.isEmpty() || isWithdrawn) {
             Optional<MassCancel> cause = massCancels.stream()
                     .filter(massCancel -> model.mustEnd(massCancel, start))
                     .findFirst();
             findings.verifyRule(
                     Rule.MASS_CANCEL_IS_COMPLETE,
-                    cause.isEmpty() && !isWithdrawn(start.event()),
+                    cause.isEmpty() && !isWithdrawn,
                     () -> fill + " follows " + cause.map(Object::toString).orElse("an ACCOUNT_WITHDRAWN event")
                             + ", which ends " + start.event());
         }
@@ -141,20 +138,14 @@ final class MassCancelCheck implements SiteReplay.Listener {
         }
     }
 
-    /** The venue also cancels for a disconnection, a delisting, and the retirement of the site of a posting with a suspension timeout. */
+    /** The venue also cancels for a disconnection, a delisting, and the retirement of the site of a posting with a suspension timeout. Another site's cancel can arrive ahead of its cause. */
     private boolean hasOtherCause(HistoryEvent start) {
-        return isWithdrawn(start)
+        return model.findWithdrawals(start).findAny().isPresent()
                 || shard.incidents()
                         .delistedInstrumentIds()
                         .contains(start.book().instrumentId())
                 || (start.book().suspendAfterMillis() > 0
                         && shard.wasRetired(start.eventId().origin()));
-    }
-
-    private boolean isWithdrawn(HistoryEvent start) {
-        return withdrawalsByAccount.getOrDefault(start.accountId(), List.of()).stream()
-                .anyMatch(event -> start.timestamp()
-                        < event.book().getWithdrawalLimit(start.eventId().origin()));
     }
 
     /** A mass cancel names the lower ids that its session has sent. The sessions of the FIX gateway have no log here. */

@@ -59,6 +59,7 @@ final class MassCancelModel {
     private final Map<PostingId, CausalPast> startsByRequest = new HashMap<>();
     private final Map<Scope, Map<Long, MassCancel>> massCancelsByScope = new HashMap<>();
     private final Map<EventId, MassCancel> massCancelsByCopy = new HashMap<>();
+    private final Map<Integer, List<HistoryEvent>> withdrawalsByAccount = new HashMap<>();
     private final Set<Scope> crowdedScopes = new HashSet<>();
     private final boolean mayHaveEvictedIds;
 
@@ -78,6 +79,10 @@ final class MassCancelModel {
                             new Scope(ALL_ACCOUNTS, Protocol.ALL_INSTRUMENTS),
                             -event.book().epoch(),
                             event);
+                case "ACCOUNT_WITHDRAWN" ->
+                    withdrawalsByAccount
+                            .computeIfAbsent(event.accountId(), _ -> new ArrayList<>())
+                            .add(event);
                 default -> {}
             }
         }
@@ -95,6 +100,19 @@ final class MassCancelModel {
 
     Optional<MassCancel> findByCopy(HistoryEvent event) {
         return Optional.ofNullable(massCancelsByCopy.get(event.eventId()));
+    }
+
+    /** Returns the ACCOUNT_WITHDRAWN events of any site that end the request of {@code start}. */
+    Stream<HistoryEvent> findWithdrawals(HistoryEvent start) {
+        return withdrawalsByAccount.getOrDefault(start.accountId(), List.of()).stream()
+                .filter(event -> start.timestamp()
+                        < event.book().getWithdrawalLimit(start.eventId().origin()));
+    }
+
+    boolean mayBeEndedByOperator(PostingId posting) {
+        return findStart(posting).stream()
+                .anyMatch(start ->
+                        findMassCancels(start).anyMatch(massCancel -> massCancel.id < 0 && mayEnd(massCancel, start)));
     }
 
     boolean hasCopy(Scope scope, long id) {

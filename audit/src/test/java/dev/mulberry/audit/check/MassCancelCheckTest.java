@@ -139,6 +139,16 @@ class MassCancelCheckTest extends CheckFixture {
     }
 
     @Test
+    void acceptsUnsolicitedCancelThatArrivesAheadOfItsWithdrawal() {
+        builder.addVenueEvent(SITE_A, "MASS_CANCEL_APPLIED", CLOSE_ID);
+        Post post = builder.addPosting(SITE_A, 5);
+        builder.addWithdrawal(SITE_A);
+        builder.addCancelEvent(SITE_B, 0, post);
+
+        assertThat(builder.findViolatedRules()).doesNotContain(Rule.CLOSE_RUNS_ONCE);
+    }
+
+    @Test
     void detectsSecondRunOfACloseAtOneSite() {
         builder.incidents.closeIds().add("day-1");
         builder.addVenueEvent(SITE_A, "VENUE_CLOSED", CLOSE_ID);

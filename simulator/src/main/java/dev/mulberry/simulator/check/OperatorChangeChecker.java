@@ -101,7 +101,7 @@ final class OperatorChangeChecker {
                     checkEnd(committed, request, shard);
                 }
             }
-            case CANCEL_PENDING, ORDER_CANCELLED -> {
+            case CANCEL_PENDING, CANCELLED, ORDER_CANCELLED -> {
                 if (event.getRequestId() == 0) {
                     checkEnd(committed, new RequestKey(event.getAccountId(), event.getTargetRequestId()), shard);
                 }
