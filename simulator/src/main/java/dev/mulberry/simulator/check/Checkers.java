@@ -213,6 +213,7 @@ public final class Checkers {
         private void checkCommit(int site, CommittedEvent committed) {
             recorder.recordOccurrence("event." + committed.event().getType(), committed);
             logs.addEvent(site, committed);
+            logs.recordRulesVersion(committed, shard.getEngine().getRulesVersion());
             matchingChecker.checkCommit(committed, shard.getEngine());
             timestampChecker.checkCommit(getViewKey(), committed, scheduler.getWallNanos());
             requestChecker.checkCommit(committed);

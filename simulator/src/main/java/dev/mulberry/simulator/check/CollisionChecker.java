@@ -75,7 +75,7 @@ public final class CollisionChecker {
                 hasEnded = true;
                 CommittedEvent first = findFirstEvent().orElseThrow();
                 require(
-                        first.event().getSenderTag() == senderTag,
+                        first.event().getSenderTag() == senderTag || logs.precedesSenderFields(first),
                         "sender %d takes %s for its outcome, but sender %d has run",
                         senderTag,
                         report,

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * lost therefore shows as soon as another event takes its index.
  */
 public final class CommittedLogs {
+    /** Earlier rules ignore a request's sender tag and expiry. */
+    static final int SENDER_FIELDS_RULES_VERSION = 6;
+
     /** The running hash covers the whole prefix, so this identifies an event without knowing its incarnation. */
     private record Prefix(int shard, int origin, long index, long runningHash) {}
 
@@ -34,6 +37,7 @@ public final class CommittedLogs {
     private final Map<Integer, List<CommittedEvent>> eventsByAccount = new HashMap<>();
     private final Map<LogKey, List<CommittedEvent>> eventsByLog = new HashMap<>();
     private final Set<EventId> importedIds = new HashSet<>();
+    private final Map<EventId, Integer> rulesVersionsById = new HashMap<>();
     private final int[] lostIncarnationCounts = new int[NodeId.MAX_SITE_COUNT];
 
     private final int[] incarnations = new int[NodeId.MAX_SITE_COUNT];
@@ -51,6 +55,15 @@ public final class CommittedLogs {
     /** Returns whether a site other than the origin has committed the event. */
     public boolean isImported(EventId id) {
         return importedIds.contains(id);
+    }
+
+    void recordRulesVersion(CommittedEvent event, int rulesVersion) {
+        rulesVersionsById.put(event.id(), rulesVersion);
+    }
+
+    /** Returns whether the origin of {@code event} logged it under rules that drop the sender's tag. */
+    boolean precedesSenderFields(CommittedEvent event) {
+        return rulesVersionsById.getOrDefault(event.id(), SENDER_FIELDS_RULES_VERSION) < SENDER_FIELDS_RULES_VERSION;
     }
 
     /** Returns whether the event must reach every site. */

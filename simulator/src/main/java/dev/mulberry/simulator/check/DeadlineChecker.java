@@ -86,7 +86,9 @@ final class DeadlineChecker {
             postingsWithTimeout.put(request, committed);
         }
         recordBookDepth(event);
-        checkExpiry(request, committed);
+        if (rulesVersion >= CommittedLogs.SENDER_FIELDS_RULES_VERSION) {
+            checkExpiry(request, committed);
+        }
         if (rulesVersion < ShardClock.DEADLINE_RULES_VERSION) {
             return;
         }

@@ -40,6 +40,7 @@ public record SeedRun(
     private static final int EXTRA_SESSION_COUNT = 9;
     private static final int SEEDS_PER_DEEP_BOOK = 20;
     private static final int SEEDS_PER_BUSY_CLUSTER = 3;
+    private static final int SEEDS_PER_UPGRADE = 7;
 
     /** Runs the seed, passing each line of its trace to {@code traceOutput} if that is not null. */
     public static SeedRun runSeed(long seed, @Nullable Consumer<String> traceOutput) {
@@ -53,6 +54,9 @@ public record SeedRun(
             ClockFaults.assignLegalOffsets(simulation.getCluster());
             if (seed % SEEDS_PER_BUSY_CLUSTER == 0) {
                 changeBusyShares(simulation.getCluster(), random);
+            }
+            if (seed % SEEDS_PER_UPGRADE == 0) {
+                scheduleUpgrade(simulation, random);
             }
             runRounds(simulation.startCluster(), /* hasDeepBook= */ seed % SEEDS_PER_DEEP_BOOK == 0);
             return new SeedRun(seed, simulation.getCluster().getCoverage(), null);
@@ -89,6 +93,17 @@ public record SeedRun(
         cluster.getNodes().forEach(node -> node.setBusyShare(random.nextDouble(0.6, 1)));
         cluster.getScheduler()
                 .schedule(Duration.ofMillis(random.nextInt(500, 20_000)), () -> changeBusyShares(cluster, random));
+    }
+
+    /** Starts under the previous rules, and lets the newest begin at any point of the first round of faults. */
+    private static void scheduleUpgrade(Simulation simulation, RandomGenerator random) {
+        simulation.getCluster().getRecorder().recordOccurrence("fault.rules_upgrade");
+        simulation
+                .getCluster()
+                .getScheduler()
+                .schedule(
+                        Duration.ofMillis(random.nextInt(3000, 12_000)),
+                        RulesUpgrade.holdPreviousRules(simulation)::heal);
     }
 
     private static int chooseNodeCount(RandomGenerator random, int replicaCount) {
