@@ -27,7 +27,7 @@ public final class RulesUpgrade {
         return simulation.getNetwork().dropMessages(RulesUpgrade::isVersionCall);
     }
 
-    private static boolean isVersionCall(Message message) {
+    public static boolean isVersionCall(Message message) {
         return message.getSchemaId() == MessageHeaderDecoder.SCHEMA_ID
                 && message.bytes()
                         .getStringWithoutLengthAscii(0, message.bytes().capacity())

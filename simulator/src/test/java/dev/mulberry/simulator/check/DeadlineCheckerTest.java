@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.clock.HybridTimestamp;
+import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
-import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Reason;
 import java.util.concurrent.TimeUnit;
@@ -79,7 +79,7 @@ class DeadlineCheckerTest {
     void fillWithoutARecordedWallReadingIsCaught() {
         CommittedEvent fill = new CommittedEvent(new EventId(0, 0, 1), 0, createFill());
 
-        assertThatThrownBy(() -> checker.checkCommit(fill, ShardClock.DEADLINE_RULES_VERSION, _ -> 0, START_NANOS))
+        assertThatThrownBy(() -> checker.checkCommit(fill, EntryWriter.MAX_RULES_VERSION, _ -> 0, START_NANOS))
                 .hasMessageContaining("no leader has read");
     }
 
@@ -90,7 +90,7 @@ class DeadlineCheckerTest {
         checker.recordWallReading(0, site, wallNanos, trueNanos);
         event.setTime(HybridTimestamp.getPhysicalNanos(wallNanos), HybridTimestamp.getPhysicalNanos(wallNanos));
         CommittedEvent committed = new CommittedEvent(new EventId(0, site, ++lastIndexes[site]), 0, event);
-        checker.checkCommit(committed, ShardClock.DEADLINE_RULES_VERSION, _ -> 1, trueNanos);
+        checker.checkCommit(committed, EntryWriter.MAX_RULES_VERSION, _ -> 1, trueNanos);
     }
 
     private static Event createFill() {

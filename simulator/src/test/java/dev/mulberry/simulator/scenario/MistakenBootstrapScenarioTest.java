@@ -3,13 +3,13 @@ package dev.mulberry.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.engine.EntryWriter;
-import dev.mulberry.node.control.RulesNegotiator;
 import dev.mulberry.node.control.RulesVersionFile;
 import dev.mulberry.node.identity.SiteIdentity;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
+import dev.mulberry.simulator.search.RulesUpgrade;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -19,10 +19,7 @@ class MistakenBootstrapScenarioTest extends Scenario {
     void bootstrapOfOneNodeStartsNoNewRules() {
         simulation = new Simulation(ClusterSettings.DEFAULT.withNodeCounts(3, 3, 4), 1, null);
         simulation.getLiveNodes().forEach(node -> node.getDisk().setContents(RulesVersionFile.PATH, new byte[0]));
-        Fault oldRelease = dropMessages(Links.around("c4")
-                .and(message -> message.bytes()
-                        .getStringWithoutLengthAscii(0, message.bytes().capacity())
-                        .contains(RulesNegotiator.VERSION_COMMAND)));
+        Fault oldRelease = dropMessages(Links.around("c4").and(RulesUpgrade::isVersionCall));
         startCluster(simulation);
 
         getNode("a2").bootstrap(SiteIdentity.ofIncarnation(0));
@@ -43,10 +40,7 @@ class MistakenBootstrapScenarioTest extends Scenario {
         Stream.of("b", "c")
                 .flatMap(site -> simulation.getNodes(site).stream())
                 .forEach(node -> node.getDisk().setContents(RulesVersionFile.PATH, new byte[0]));
-        dropMessages(Links.around("c3")
-                .and(message -> message.bytes()
-                        .getStringWithoutLengthAscii(0, message.bytes().capacity())
-                        .contains(RulesNegotiator.VERSION_COMMAND)));
+        dropMessages(Links.around("c3").and(RulesUpgrade::isVersionCall));
 
         startCluster(simulation);
         runForMillis(3000);

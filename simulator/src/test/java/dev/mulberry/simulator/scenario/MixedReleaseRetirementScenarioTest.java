@@ -8,7 +8,6 @@ import dev.mulberry.client.model.Post;
 import dev.mulberry.client.session.Queries;
 import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.engine.ShardEngine;
-import dev.mulberry.node.control.RulesNegotiator;
 import dev.mulberry.node.control.RulesVersionFile;
 import dev.mulberry.node.reference.ProvisionalRetirements;
 import dev.mulberry.simulator.Simulation;
@@ -16,6 +15,7 @@ import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
 import dev.mulberry.simulator.runtime.SimulatedNode;
+import dev.mulberry.simulator.search.RulesUpgrade;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import dev.mulberry.storage.file.MemoryFileSystem;
 import java.io.IOException;
@@ -131,10 +131,7 @@ class MixedReleaseRetirementScenarioTest extends Scenario {
         for (SimulatedNode node : simulation.getLiveNodes()) {
             RulesVersionFile.writeVersion(node.getDisk(), MIN_RULES_VERSION);
         }
-        Fault oldRelease = dropMessages(Links.around(site)
-                .and(message -> message.bytes()
-                        .getStringWithoutLengthAscii(0, message.bytes().capacity())
-                        .contains(RulesNegotiator.VERSION_COMMAND)));
+        Fault oldRelease = dropMessages(Links.around(site).and(RulesUpgrade::isVersionCall));
         startCluster(simulation);
         return oldRelease;
     }

@@ -4,12 +4,12 @@ import static dev.mulberry.engine.EntryWriter.MAX_RULES_VERSION;
 import static dev.mulberry.engine.EntryWriter.MIN_RULES_VERSION;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mulberry.node.control.RulesNegotiator;
 import dev.mulberry.node.control.RulesVersionFile;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
+import dev.mulberry.simulator.search.RulesUpgrade;
 import dev.mulberry.storage.file.MemoryFileSystem;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -115,8 +115,6 @@ class RulesUpgradeScenarioTest extends Scenario {
     private Fault dropVersionCallsOf(String nodeName) {
         int nodeId = getNode(nodeName).getId();
         return dropMessages(message -> (message.getSourceNodeId() == nodeId || message.getDestinationNodeId() == nodeId)
-                && message.bytes()
-                        .getStringWithoutLengthAscii(0, message.bytes().capacity())
-                        .contains(RulesNegotiator.VERSION_COMMAND));
+                && RulesUpgrade.isVersionCall(message));
     }
 }
