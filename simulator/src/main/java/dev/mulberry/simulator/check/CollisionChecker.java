@@ -61,7 +61,11 @@ public final class CollisionChecker {
         private boolean hasEnded;
         private @Nullable Reason rejection;
 
-        /** @param isAwaitingStart whether the session takes the current report with an id for another process's */
+        /**
+         * Records that this sender has sent its request.
+         *
+         * @param isAwaitingStart whether the session takes the current report with an id for another process's
+         */
         public void recordSend(int senderTag, LongPredicate isAwaitingStart) {
             this.senderTag = senderTag;
             this.isAwaitingStart = isAwaitingStart;
