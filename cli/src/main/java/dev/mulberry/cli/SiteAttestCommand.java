@@ -6,16 +6,17 @@ import dev.mulberry.node.control.ChangeResult;
 import dev.mulberry.node.control.ClusterStatus;
 import dev.mulberry.node.control.ControlJson;
 import dev.mulberry.node.control.NodeStatus;
+import dev.mulberry.node.control.NodeStatus.ReplicaRow;
 import dev.mulberry.node.placement.AttestCommand;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.server.config.ClusterConfiguration;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -34,10 +35,11 @@ import picocli.CommandLine.Spec;
             "State that every node of a site runs on the data directory that it last wrote, so that the site resumes"
                     + " after most of its hosts have rebooted, or after its upgrade from 0.6.0.",
             "Do not run it if a directory or a machine was restored from a backup or a snapshot, or for nodes that were"
-                    + " removed: filled quantity could be sold again."
+                    + " removed: filled quantity could be sold again.",
+            "Without --site, it connects to each SITE itself."
         })
 final class SiteAttestCommand implements Callable<Integer> {
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(20);
 
     @Spec
@@ -53,6 +55,8 @@ final class SiteAttestCommand implements Callable<Integer> {
             names = "--accept-data-loss",
             description = "Also attest logs that are known to be empty, damaged or an old copy.")
     private boolean dataLossAccepted;
+
+    private final Set<String> printedLines = new HashSet<>();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -71,8 +75,7 @@ final class SiteAttestCommand implements Callable<Integer> {
                     Session session = isForwarded
                             ? connection.openSession(client, cluster)
                             : connection.openSession(client, cluster, site);
-                    attestNodes(session, cluster.topology().getNodeIds(site));
-                    waitForLeaders(session, NodeId.formatSiteName(site));
+                    attestUntilLeadersExist(session, NodeId.formatSiteName(site));
                 } catch (CompletionException | IllegalStateException e) {
                     failures.add("site " + NodeId.formatSiteName(site) + ": " + describeFailure(e));
                 }
@@ -84,35 +87,23 @@ final class SiteAttestCommand implements Callable<Integer> {
         return ExitCode.OK;
     }
 
-    private void attestNodes(Session session, List<Integer> nodeIds) {
-        Map<String, CompletableFuture<String>> resultsByName = new LinkedHashMap<>();
-        for (int nodeId : nodeIds) {
-            String name = NodeId.formatName(nodeId);
-            resultsByName.put(
-                    name,
-                    session.runOperatorCommand(
-                            AttestCommand.NAME, name, dataLossAccepted ? "true" : AttestCommand.SKIP_LOST_LOGS));
-        }
-        resultsByName.forEach((name, result) -> printLine(result.handle((json, failure) -> failure == null
-                        ? ControlJson.decodeValue(json, ChangeResult.class).summary()
-                        : name + " is not attested: " + describeFailure(failure))
-                .join()));
-    }
-
-    private void waitForLeaders(Session session, String siteName) throws InterruptedException {
+    /** Also covers nodes that are still starting. A site whose groups all have leaders is left alone. */
+    private void attestUntilLeadersExist(Session session, String siteName) throws InterruptedException {
         long startNanos = System.nanoTime();
         while (true) {
             ClusterStatus status =
                     ControlJson.decodeValue(session.runOperatorCommand("status").join(), ClusterStatus.class);
-            long leaderlessCount = status.shardCount()
-                    + 1
-                    - status.nodes().stream()
-                            .filter(node -> node.node().startsWith(siteName))
-                            .flatMap(node -> node.replicas().stream())
-                            .filter(NodeStatus.ReplicaRow::leader)
-                            .mapToInt(NodeStatus.ReplicaRow::group)
-                            .distinct()
-                            .count();
+            List<NodeStatus> nodes = status.nodes().stream()
+                    .filter(node -> node.node().startsWith(siteName))
+                    .toList();
+            long ledGroupCount = nodes.stream()
+                    .flatMap(node -> node.replicas().stream())
+                    .filter(ReplicaRow::leader)
+                    .mapToInt(ReplicaRow::group)
+                    .distinct()
+                    .count();
+            // The control group is the one beyond the shards.
+            long leaderlessCount = status.shardCount() + 1 - ledGroupCount;
             if (leaderlessCount == 0) {
                 printLine("every group of site " + siteName + " has a leader");
                 return;
@@ -120,10 +111,27 @@ final class SiteAttestCommand implements Callable<Integer> {
             if (System.nanoTime() - startNanos > LEADER_TIMEOUT.toNanos()) {
                 throw new IllegalStateException(leaderlessCount + " groups have no leader after "
                         + LEADER_TIMEOUT.toSeconds() + " s. See `mulberry status --site " + siteName
-                        + "`, and repeat the command for nodes that had not started");
+                        + "`, and repeat the command once the missing nodes have started");
             }
+            nodes.stream()
+                    .filter(node -> node.replicas().stream().anyMatch(SiteAttestCommand::isWaiting))
+                    .map(node -> attestNode(session, node.node()))
+                    .toList()
+                    .forEach(summary -> printLine(summary.join()));
             Thread.sleep(POLL_INTERVAL);
         }
+    }
+
+    private static boolean isWaiting(ReplicaRow replica) {
+        return replica.awaitingAttestation() || replica.waitReason().isEndedByAttestation();
+    }
+
+    private CompletableFuture<String> attestNode(Session session, String nodeName) {
+        return session.runOperatorCommand(
+                        AttestCommand.NAME, nodeName, dataLossAccepted ? "true" : AttestCommand.SKIP_LOST_LOGS)
+                .handle((json, failure) -> failure == null
+                        ? ControlJson.decodeValue(json, ChangeResult.class).summary()
+                        : nodeName + " is not attested: " + describeFailure(failure));
     }
 
     private static String describeFailure(Throwable failure) {
@@ -132,6 +140,8 @@ final class SiteAttestCommand implements Callable<Integer> {
     }
 
     private void printLine(String line) {
-        spec.commandLine().getOut().println(line);
+        if (printedLines.add(line)) {
+            spec.commandLine().getOut().println(line);
+        }
     }
 }

@@ -205,7 +205,9 @@ class SiteCommandTest {
             }
         }
         assertThat(runCommand(1, "status", "--site", "c")).contains(advice);
-        assertThat(runCommand(0, "site", "attest", "a")).contains("no replica on a1 waits");
+        assertThat(runCommand(0, "site", "attest", "a"))
+                .contains("has a leader")
+                .doesNotContain("attested");
         cluster.applyFault(new Fault(Fault.Kind.PARTITION, "c"));
 
         assertThat(runCommand(0, "site", "attest", "C")).contains("attested 3 replicas on c", "has a leader");
