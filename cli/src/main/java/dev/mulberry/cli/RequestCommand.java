@@ -121,8 +121,8 @@ abstract class RequestCommand extends SessionCommand {
     private void requirePriceAtAllSites(Session session, Report amended) {
         long deadlineNanos =
                 System.nanoTime() + TimeUnit.SECONDS.toNanos(Math.max(waitSeconds, MIN_ANSWER_TIMEOUT_SECONDS));
-        List<Integer> pendingSites;
-        while (!(pendingSites = session.getPendingSites(amended.eventId()).join()).isEmpty()) {
+        List<Integer> pendingSites = session.getPendingSites(amended.eventId()).join();
+        while (!pendingSites.isEmpty()) {
             if (System.nanoTime() - deadlineNanos >= 0) {
                 throw new MulberryException(
                         Reason.UNAVAILABLE,
@@ -133,6 +133,7 @@ abstract class RequestCommand extends SessionCommand {
                                 + ", which can fill at the previous price until it is reachable; to stop that, cancel the posting there with --site");
             }
             LockSupport.parkNanos(PENDING_SITES_POLL_NANOS);
+            pendingSites = session.getPendingSites(amended.eventId()).join();
         }
     }
 
