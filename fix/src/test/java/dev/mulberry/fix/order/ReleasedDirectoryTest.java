@@ -14,27 +14,36 @@ import dev.mulberry.protocol.Side;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** A gateway of release 0.5.0 wrote the fixture. It was killed at a cut-off site, with its last replace only in the redo log. */
-class Release050DirectoryTest {
+/** A gateway of each release wrote a fixture. It was killed at a partitioned site, with its last request unanswered. */
+class ReleasedDirectoryTest {
     private static final String DEALER = new SessionId("dealer-1", /* dropCopy= */ false).toString();
     private static final String TRADER = new SessionId("trader-1", /* dropCopy= */ false).toString();
 
-    @Test
-    void opensWholeAtEveryStart(@TempDir Path directory) throws IOException {
-        StoreFixtures.unpackFixture("gateway-0.5.0.zip", directory);
+    /** Release 0.6.0 keeps an accepted mass cancel open, so that it can repeat it at another site. */
+    @ParameterizedTest
+    @CsvSource({
+        "gateway-0.5.0.zip, '', raise PENDING_REPLACE 50@91",
+        "gateway-0.6.0.zip, mass, raise ACCEPTED 50@91;unanswered PENDING_NEW 50@92"
+    })
+    void opensWholeAtEveryStart(
+            String fixture, String openDealerRequests, String openTraderOrders, @TempDir Path directory)
+            throws IOException {
+        StoreFixtures.unpackFixture(fixture, directory);
 
         for (int start = 0; start < 2; start++) {
             try (Store store = new Store(directory)) {
-                assertDealerState(store);
-                assertTraderState(store);
+                assertDealerState(store, openDealerRequests);
+                assertTraderState(store, openTraderOrders.split(";"));
             }
         }
     }
 
-    private static void assertDealerState(Store store) {
+    private static void assertDealerState(Store store, String expectedOpenRequests) {
         OrderStore orders = new OrderStore(store, DEALER);
         assertThat(describeOpenOrders(orders))
                 .containsExactly("offer ACCEPTED 896@100", "quote ACCEPTED 600@98", "quote ACCEPTED 300@101");
@@ -48,14 +57,17 @@ class Release050DirectoryTest {
         assertThat(orders.findRequest("mass").map(FixRequest::kind)).contains(FixRequest.Kind.MASS_CANCEL);
         assertThat(orders.findRequest("S\u0001quote").orElseThrow().quotes().entries())
                 .hasSize(1);
-        assertThat(PagedTasks.collectRows(orders::scanOpenRequests)).isEmpty();
+        assertThat(PagedTasks.collectRows(orders::scanOpenRequests).stream()
+                        .map(FixRequest::clOrdId)
+                        .collect(Collectors.joining()))
+                .isEqualTo(expectedOpenRequests);
         assertThat(describeUnconfirmedFills(orders)).containsExactly("offer 4");
         assertSession(store, DEALER, 5, "531=7", "150=0", "297=0", "150=F");
     }
 
-    private static void assertTraderState(Store store) {
+    private static void assertTraderState(Store store, String[] expectedOpenOrders) {
         OrderStore orders = new OrderStore(store, TRADER);
-        assertThat(describeOpenOrders(orders)).containsExactly("raise PENDING_REPLACE 50@91");
+        assertThat(describeOpenOrders(orders)).containsExactly(expectedOpenOrders);
         assertThat(orders.findOrder("rest")).isEqualTo(orders.findOrder("raise"));
         assertThat(orders.findOrder("buy").map(FixOrder::filledQuantity)).contains(4L);
         assertThat(PagedTasks.collectRows(orders::scanOpenRequests))
