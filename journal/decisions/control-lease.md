@@ -28,6 +28,10 @@ The order path gains one volatile read per poll of a leader.
 
 - **10 s.** An election takes under 1 s, and a loop that is blocked by a large load a few seconds. A command fails after 16 s, so
   by then the shards have stopped, and its message can say so.
+- **A grant counts from its request.** The first version renewed at the arrival of an announcement, and accepted that a delay would
+  extend the lease. Seed 3,399 on 2b9b5975 then stalled a link for 4 s, and a shard filled 11.5 s after its site had lost its leader.
+  Each node now asks the leader and one peer every 250 ms, and gets what remains of their leases. A timestamp in the announcement
+  was rejected: a step of the clocks would halt the site.
 - **A renewal needs the changes, not only the announcement.** Otherwise a node that hears heads but loses the batches fills for ever.
   The planted bug `control-lease-ignores-changes` is that variant.
 - **A new control leader imports before it announces**, for up to 1 s. Its first announcement renews every lease, so the shards
@@ -41,12 +45,24 @@ The order path gains one volatile read per poll of a leader.
 - **Shrinking.** Lost nodes do not count toward the five. Otherwise a site of five with two lost nodes rebuilds its shards
   on three, and then halts at a third failure that every shard survives.
 
+## Checks
+
+The run under load and the searches of 400 seeds used the first version of the renewal.
+
+| Run | Result |
+|---|---|
+| A site of six upgraded from 0.6.0, beside two sites of 0.6.0 | The group grew from three voters to five. With two voters dead for 13 s, 8 of 12 shards filled. With three, 6 filled at first and none after the lease. A halt at another site held when the voters returned, and all 12 filled after its resume |
+| One site of three on four CPUs at 40,000 orders/s, with a1 killed, which starts as the control leader | No request was refused as `HALTED`. The peak of 150,000 was not run |
+| 400 seeds with a lease that never expires | `HaltChecker` failed two |
+| A lease that ignores missing changes | 400 seeds missed it. `HaltChecker` fails it in `ControlLeaseScenarioTest` |
+
+`HaltChecker` first read the replicas' published statuses, which lag an election, and raised a false alarm at the first fill after one.
+
 ## Cost and limits
 
 Three dead control voters now stop a whole site, where some shards used to go on. That is the price of the rule.
 
-The lease runs from the arrival of an announcement, so a delayed one extends it by its delay. No exit code rests on it: a command
-exits with 0 only if nodes report the change as applied.
+No exit code rests on the lease: a command exits with 0 only if nodes report the change as applied.
 
 If every node has reported a halt while a shard had no leader, and that shard's next leader has restarted since, it can fill
 until it hears the control leader: about 250 ms, and at most the first lease. This was found by reading.

@@ -146,6 +146,20 @@
     <field name="digest" id="2" type="int64"/>
   </sbe:message>
 
+  <!-- Control leases, within a site. -->
+
+  <sbe:message name="LeaseRequest" id="40" sinceVersion="4">
+    <field name="processId" id="1" type="int64"/>
+    <field name="sentNanos" id="2" type="int64" description="On the requester's monotonic clock"/>
+  </sbe:message>
+
+  <sbe:message name="LeaseGrant" id="41" sinceVersion="4" description="Valid once the requester has published this head">
+    <field name="processId" id="1" type="int64"/>
+    <field name="expiryNanos" id="2" type="int64" description="sentNanos plus what remains of the sender's lease"/>
+    <field name="count" id="3" type="int32"/>
+    <field name="digest" id="4" type="int64"/>
+  </sbe:message>
+
   <!-- Operator commands. -->
 
   <sbe:message name="CommandCall" id="30">

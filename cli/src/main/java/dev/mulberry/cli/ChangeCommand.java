@@ -35,7 +35,7 @@ abstract class ChangeCommand extends SessionCommand {
         }
         if (!pendingSites.isEmpty()) {
             throw new IllegalStateException("the change is saved, but site " + String.join(" and site ", pendingSites)
-                    + " may be trading without it. A node that changes cannot reach halts its shards within "
+                    + " may be trading without it. A node that loses its control leader halts its shards within "
                     + ControlLease.DURATION.toSeconds() + " s. " + describeRemedy(pendingSites));
         }
         return ExitCode.OK;

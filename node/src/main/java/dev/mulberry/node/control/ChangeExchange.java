@@ -19,11 +19,12 @@ import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.NodeId;
 import java.util.Comparator;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Spreads changes through the cluster. Each site's control leader announces the head of its log to every node. The nodes
@@ -86,6 +87,7 @@ final class ChangeExchange {
     private final long firstHeadDeadlineNanos;
 
     private Prefix announcedHead = Prefix.EMPTY;
+    private LeaseExchange.@Nullable Grant ownGrant;
     private long nextAnnounceNanos;
     private long leaderExpiryNanos;
     private long nextHeadFetchNanos;
@@ -121,12 +123,9 @@ final class ChangeExchange {
         return state.getLog().getHead().equals(sources.get(node.getSite()).head);
     }
 
-    /** Returns when the last head of this site arrived, directly or through a relay, if the state has all its changes. */
-    OptionalLong findAppliedAnnouncementNanos() {
-        Source source = sources.get(node.getSite());
-        return isSynchronizedWithSite() && state.getLog().startsWith(source.head)
-                ? OptionalLong.of(source.headReceivedNanos)
-                : OptionalLong.empty();
+    /** Returns the lease that this node's last announcement as the leader gives it. */
+    Optional<LeaseExchange.Grant> findOwnGrant() {
+        return Optional.ofNullable(ownGrant);
     }
 
     /** Returns whether announcements of this site's leader arrive without a relay. */
@@ -245,7 +244,6 @@ final class ChangeExchange {
             Source source = sources.get(node.getSite());
             source.supplierId = senderId;
             source.head = new Prefix(head.count(), head.digest());
-            source.headReceivedNanos = nowNanos;
             fetchIfBehind(node.getSite(), nowNanos);
         }
     }
@@ -359,6 +357,7 @@ final class ChangeExchange {
         Prefix head = group.getLog().getHead();
         if (nowNanos >= nextAnnounceNanos || !head.equals(announcedHead)) {
             announcedHead = head;
+            ownGrant = new LeaseExchange.Grant(head, nowNanos + ControlLease.DURATION.toNanos());
             nextAnnounceNanos = nowNanos + ANNOUNCE_INTERVAL_NANOS;
             ChangeLogHeadEncoder message = sender.beginMessage(new ChangeLogHeadEncoder())
                     .installationId(state.getOwnInstallationId())

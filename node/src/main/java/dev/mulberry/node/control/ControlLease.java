@@ -5,8 +5,8 @@ import java.time.Duration;
 
 /**
  * A node's permission to let the shards that it leads trade. Halts reach a shard only through its site's control leader,
- * so the lease lasts {@link #DURATION} from the last announcement whose changes the node has published. The control
- * loop renews it, and the shard loops read it. See journal/decisions/control-lease.md.
+ * so the lease lasts {@link #DURATION} from the last announcement whose changes the node has published. {@link
+ * LeaseExchange} renews it, and the shard loops read it. See journal/decisions/control-lease.md.
  */
 public final class ControlLease {
     /** Far longer than an election, and shorter than the timeout of an operator command. */
@@ -21,8 +21,8 @@ public final class ControlLease {
         }
     }
 
-    void renewFrom(long announcementNanos) {
-        expiryNanos = Math.max(expiryNanos, announcementNanos + DURATION.toNanos());
+    void extendTo(long newExpiryNanos) {
+        expiryNanos = Math.max(expiryNanos, newExpiryNanos);
     }
 
     boolean isExpired(long nowNanos) {

@@ -10,6 +10,8 @@ import dev.mulberry.node.control.codec.CommandCallDecoder;
 import dev.mulberry.node.control.codec.CommandResultDecoder;
 import dev.mulberry.node.control.codec.FetchChangesDecoder;
 import dev.mulberry.node.control.codec.FetchHeadDecoder;
+import dev.mulberry.node.control.codec.LeaseGrantDecoder;
+import dev.mulberry.node.control.codec.LeaseRequestDecoder;
 import dev.mulberry.node.control.codec.RelayedHeadDecoder;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.replica.Replica;
@@ -52,6 +54,7 @@ public final class ControlLoop implements Loop {
     private final ControlGroup group;
     private final ReferenceState state;
     private final ChangeExchange exchange;
+    private final LeaseExchange leaseExchange;
     private final ChangeWriter writer;
     private final ReferencePublisher publisher;
     private final OperatorRelay relay;
@@ -69,6 +72,7 @@ public final class ControlLoop implements Loop {
         this.group = new ControlGroup(host);
         this.state = new ReferenceState(node.getReferenceData());
         this.exchange = new ChangeExchange(node, loop, group, state);
+        this.leaseExchange = new LeaseExchange(node, loop, state, exchange, lease);
         this.writer = new ChangeWriter(node.getSite(), loop, group, state, exchange);
         this.publisher = new ReferencePublisher(node, loop, state);
         this.relay = new OperatorRelay(node, loop);
@@ -279,9 +283,7 @@ public final class ControlLoop implements Loop {
         deadlineNanos = Math.min(
                 deadlineNanos,
                 publisher.poll(nowNanos, exchange.isSynchronizedWithSite(), exchange.isAtAnnouncedHead()));
-        if (node.getReferenceData().getVersion() == state.getData().getVersion() && !state.isBlocked()) {
-            exchange.findAppliedAnnouncementNanos().ifPresent(lease::renewFrom);
-        }
+        deadlineNanos = Math.min(deadlineNanos, leaseExchange.poll(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, relay.poll());
         server.sendResults();
         // A change proposed after the host's poll is written by the next one.
@@ -302,6 +304,10 @@ public final class ControlLoop implements Loop {
                 exchange.onFetch(senderId, message.decode(new FetchChangesDecoder()));
             case ChangeBatchDecoder.TEMPLATE_ID ->
                 exchange.onBatch(senderId, message.decode(new ChangeBatchDecoder()), nowNanos);
+            case LeaseRequestDecoder.TEMPLATE_ID ->
+                leaseExchange.onRequest(senderId, message.decode(new LeaseRequestDecoder()), nowNanos);
+            case LeaseGrantDecoder.TEMPLATE_ID ->
+                leaseExchange.onGrant(message.decode(new LeaseGrantDecoder()), nowNanos);
             case CommandCallDecoder.TEMPLATE_ID -> server.onCall(source, message.decode(new CommandCallDecoder()));
             case CommandResultDecoder.TEMPLATE_ID -> relay.onResult(message.decode(new CommandResultDecoder()));
             default -> node.getCounters().getCounter("control_unknown_messages").increment();

@@ -146,6 +146,23 @@ class ControlLeaseScenarioTest extends Scenario {
     }
 
     @Test
+    void delayedMessagesExtendNoLease() {
+        startSites(1);
+        Fault stall = simulation
+                .getNetwork()
+                .holdMessages(Links.oneWay("a1 a2 a3", "a4 a5 a6")
+                        .and(message -> Address.getRole(message.destination()) == LoopRole.CONTROL));
+        runForMillis(300);
+        dropMessages(message -> message.getSchemaId() == RaftGroup.SCHEMA_ID
+                && Address.getRole(message.destination()) == LoopRole.CONTROL);
+        runForMillis(LEASE_MILLIS / 2);
+        stall.heal();
+        runForMillis(LEASE_MILLIS / 2 + 1500);
+
+        assertThat(buyOne()).isZero();
+    }
+
+    @Test
     void electionsAndRestartsHaltNothing() {
         startSites(3);
         for (int round = 0; round < 3; round++) {
