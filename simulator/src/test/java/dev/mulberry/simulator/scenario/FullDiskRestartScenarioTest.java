@@ -23,6 +23,10 @@ class FullDiskRestartScenarioTest extends Scenario {
         postOffer(connectDealer("a"), 30_000);
         SimulatedClient trader = connectTrader("a");
         fillOrders(trader, 100);
+        // Events age from the first frontier sample that covers them, and the burst is shorter than the samples'
+        // interval.
+        runForMillis(500);
+        fillOrders(trader, 1);
         runForMillis(3000);
         fillOrders(trader, 1);
         fillDisks();
