@@ -50,6 +50,7 @@
 - [The id of a deferred mass cancel could be reused without a refusal](cancels/reused-id-of-deferred-mass-cancel.md)
 - [A reused mass cancel id was never refused in schema versions before 3](cancels/reused-mass-cancel-id-in-old-schema.md)
 - [One account's continuous sweep keeps other accounts' postings held](cancels/sweep-blocks-held-postings.md)
+- [A heal ended a dealer's book at the healthy site after nine mass cancels](cancels/heal-ends-book-after-nine-senders.md)
 - [Cancels of unknown targets take the rows of other accounts' postings](cancels/unknown-cancels-take-posting-rows.md)
 - [An unlogged mass cancel is not relayed to the third site](cancels/unlogged-mass-cancel-is-not-relayed.md)
 - [A site filled a posting that it imported after an unlogged mass cancel](cancels/unlogged-mass-cancel-missed-imports.md)

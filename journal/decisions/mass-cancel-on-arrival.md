@@ -9,7 +9,7 @@ copy. They had grown to about 1,700 lines and over 20 fixed bugs. Eight expected
 
 | Fault | Result now |
 |---|---|
-| [A cancel was reported under another mass cancel's id](../bugs/cancels/merged-mass-cancel-reports-wrong-id.md) | Gone up to eight senders in a scope |
+| [A cancel was reported under another mass cancel's id](../bugs/cancels/merged-mass-cancel-reports-wrong-id.md) | Gone within the [limits](#limits) |
 | [An unlogged early copy was not relayed](../bugs/cancels/unlogged-mass-cancel-is-not-relayed.md), so a third site kept filling | Gone: every first copy is logged |
 | A repeat without an age, a site without reference time, or a clock setback ended later postings (three tests). A setback could also spare earlier ones | None is wrongly spared. Ending the later ones is now the rule |
 | Nine repeats within 1 s ended the next posting | Gone: a session takes one slot |
@@ -75,7 +75,7 @@ check assumed that a copy supersedes its sender's lower ids. An event of version
 
 ## Limits
 
-- With over eight senders, or mass cancels without one, in a scope, a lagging site can lose postings that follow them all. Memory per scope
-  must be bounded, and the error is on the safe side.
+- A mass cancel that has lost its slot can end postings that follow it, until the sites have imported each other's copies. Memory must be
+  bounded, and the error is on the safe side. A scope first had eight slots, [which was too few](../bugs/cancels/heal-ends-book-after-nine-senders.md).
 - After 32,768 other mass cancels in a shard, an id may be new or evicted. Version 5 refused it, and its targets stayed live. Now it runs,
   unless the client says that a site has accepted it.

@@ -177,7 +177,7 @@ class MassCancelArrivalTest extends ThreeSiteFixture {
 
     @Test
     void sessionThatRepeatsAnyNumberOfMassCancelsAtALaggingSiteKeepsItsNextPosting() {
-        TestVenue smallVenue = new TestVenue(site -> new EngineSettings(site, 3, 8, 128, 0, 256));
+        TestVenue smallVenue = createSmallVenue();
         TestSite first = smallVenue.getSite(0);
         TestSite lagging = smallVenue.getSite(1);
         for (int index = 0; index < 1000; index++) {
@@ -216,32 +216,69 @@ class MassCancelArrivalTest extends ThreeSiteFixture {
         assertThat(convergeAndListPostingIds()).isEmpty();
     }
 
-    /** The limit of eight senders: the oldest then ends a lagging site's postings until that site has imported it. */
     @ParameterizedTest
-    @CsvSource({"8, true", "9, false"})
-    void laggingSiteKeepsItsPostingUpToEightSenders(int senderCount, boolean expectedLive) {
+    @CsvSource({"9, true", "9, false", "1000, true", "1000, false"})
+    void healSparesWhatFollowsTheMassCancelsOfManySendersAtTheirOwnSite(int massCancelCount, boolean hasSender) {
+        venue.setIsolated(c.site, true);
+        for (int index = 1; index <= massCancelCount; index++) {
+            cancelAll(a, CANCEL_ID + index, hasSender ? index : NO_SENDER);
+        }
+        a.offer(1, 90);
+
+        sendAhead(a, c);
+        c.restartFromSnapshot();
+
+        assertThat(convergeAndListPostingIds()).containsExactly(1L);
+    }
+
+    /** An older mass cancel arrives in the log, and ends what the site has accepted until then. */
+    @ParameterizedTest
+    @CsvSource({"64, true", "65, false"})
+    void scanSendsAheadTheLast64MassCancelsOfAScope(int senderCount, boolean expectedLive) {
+        venue.setIsolated(c.site, true);
         for (int senderId = 1; senderId <= senderCount; senderId++) {
             cancelAll(a, CANCEL_ID + senderId, senderId);
-            cancelAll(b, CANCEL_ID + senderId, senderId);
         }
-        b.offer(1, 90);
+
+        assertThat(sendAhead(a, c)).hasSize(64).last().returns(CANCEL_ID + senderCount, PendingMassCancel::requestId);
+        c.offer(1, 90);
 
         assertThat(convergeAndListPostingIds().contains(1L)).isEqualTo(expectedLive);
     }
 
+    /** Beyond the shard's slots, the oldest ends a lagging site's postings until that site has imported it. */
+    @ParameterizedTest
+    @CsvSource({"9, true", "256, true", "257, false"})
+    void laggingSiteKeepsItsPostingUntilTheShardRunsOutOfSlots(int senderCount, boolean expectedLive) {
+        TestVenue smallVenue = createSmallVenue();
+        for (int senderId = 1; senderId <= senderCount; senderId++) {
+            cancelAll(smallVenue.getSite(0), CANCEL_ID + senderId, senderId);
+            cancelAll(smallVenue.getSite(1), CANCEL_ID + senderId, senderId);
+        }
+        smallVenue.getSite(1).offer(1, 90);
+
+        smallVenue.advance(7000);
+
+        assertThat(smallVenue.getSites())
+                .allMatch(site -> site.engine.isFillable(DEALER, 1, INSTRUMENT) == expectedLive);
+    }
+
     @Test
     void massCancelThatLostItsSlotStillEndsAPostingOfASiteThatLacksIt() {
-        venue.setIsolated(c.site, true);
-        cancelAll(a, CANCEL_ID, NO_SENDER);
-        for (int index = 1; index <= 8; index++) {
-            cancelAll(a, CANCEL_ID + index, NO_SENDER);
-            cancelAll(c, CANCEL_ID + index, NO_SENDER);
+        TestVenue smallVenue = createSmallVenue();
+        TestSite first = smallVenue.getSite(0);
+        TestSite lagging = smallVenue.getSite(1);
+        cancelAll(first, CANCEL_ID, NO_SENDER);
+        for (int index = 1; index <= 256; index++) {
+            cancelAll(first, CANCEL_ID + index, NO_SENDER);
+            cancelAll(lagging, CANCEL_ID + index, NO_SENDER);
         }
-        c.offer(1, 90);
+        lagging.offer(1, 90);
 
-        a.importFrom(c);
+        first.importFrom(lagging);
+        first.runDueWork();
 
-        assertThat(a.getQuota(1).state()).isEqualTo(PostingState.CANCEL_PENDING);
+        assertThat(first.getQuota(1).state()).isEqualTo(PostingState.CANCEL_PENDING);
     }
 
     @ParameterizedTest
@@ -344,6 +381,11 @@ class MassCancelArrivalTest extends ThreeSiteFixture {
         cancelAll(replacement, CANCEL_ID, SENDER_ID);
 
         assertThat(convergeAndListPostingIds()).containsExactly(2L);
+    }
+
+    /** Returns three sites like {@link #SMALL_SITE}. */
+    private static TestVenue createSmallVenue() {
+        return new TestVenue(site -> new EngineSettings(site, 3, 8, 128, 0, 256));
     }
 
     /** Returns a site that has applied the even ids from {@link #CANCEL_ID}, and then accepted a posting. */

@@ -1,6 +1,7 @@
 package dev.mulberry.engine;
 
 import static dev.mulberry.engine.TestSite.DEALER;
+import static dev.mulberry.engine.TestSite.TRADER;
 import static dev.mulberry.protocol.Protocol.ALL_INSTRUMENTS;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 import static java.util.stream.Collectors.toSet;
@@ -9,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.protocol.PostingState;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
@@ -52,6 +54,7 @@ final class MassCancelRun {
     private static final int STEP_COUNT = 150;
     private static final int INSTRUMENT_COUNT = 2;
     private static final int SESSION_COUNT = 3;
+    private static final int SMALL_SHARD_SLOT_COUNT = 256;
     private static final long FIRST_MASS_CANCEL_ID = 1_000;
     private static final long FIRST_TARGET_ID = 2_000;
     private static final Set<EventType> CANCEL_TYPES =
@@ -86,7 +89,7 @@ final class MassCancelRun {
             Set<MassCancel> unsent) {}
 
     private final SplittableRandom random;
-    private final TestVenue venue = new TestVenue();
+    private final TestVenue venue;
     private final Map<Long, MassCancel> massCancelsById = new LinkedHashMap<>();
     private final Map<TestSite, Set<MassCancel>> deliveriesBySite = new HashMap<>();
     private final Set<MassCancel> sent = new HashSet<>();
@@ -99,29 +102,32 @@ final class MassCancelRun {
     private final boolean mayOverflow;
     private final boolean isUpgrade;
     private long lastTargetId = FIRST_TARGET_ID;
+    private long lastFloodId;
 
-    private MassCancelRun(long seed, int massCancelCount, boolean isUpgrade) {
+    private MassCancelRun(long seed, int massCancelCount, boolean mayOverflow, boolean isUpgrade) {
         random = new SplittableRandom(seed);
-        mayOverflow = massCancelCount > 8;
+        this.mayOverflow = mayOverflow;
+        venue = mayOverflow ? new TestVenue(site -> new EngineSettings(site, 3, 8, 8192, 0, 4096)) : new TestVenue();
         this.isUpgrade = isUpgrade;
         for (long requestId = FIRST_MASS_CANCEL_ID; requestId < FIRST_MASS_CANCEL_ID + massCancelCount; requestId++) {
             int instrumentId = random.nextInt(3) == 0 ? random.nextInt(INSTRUMENT_COUNT) : ALL_INSTRUMENTS;
-            long senderId = mayOverflow && random.nextBoolean() ? 0 : random.nextInt(SESSION_COUNT);
+            long senderId = massCancelCount > 8 && random.nextBoolean() ? 0 : random.nextInt(SESSION_COUNT);
             massCancelsById.put(requestId, new MassCancel(requestId, instrumentId, senderId));
         }
     }
 
     static MassCancelRun createExact(long seed) {
-        return new MassCancelRun(seed, 1 + (int) (seed % 8), /* isUpgrade= */ false);
+        return new MassCancelRun(
+                seed, seed % 3 == 0 ? 30 : 1 + (int) (seed % 8), /* mayOverflow= */ false, /* isUpgrade= */ false);
     }
 
     /** An overflow can end too much, so such a run omits SPARING. */
     static MassCancelRun createOverflowing(long seed) {
-        return new MassCancelRun(seed, 30, /* isUpgrade= */ false);
+        return new MassCancelRun(seed, 30, /* mayOverflow= */ true, /* isUpgrade= */ false);
     }
 
     static MassCancelRun createUpgrading(long seed) {
-        return new MassCancelRun(seed, 1 + (int) (seed % 8), /* isUpgrade= */ true);
+        return new MassCancelRun(seed, 1 + (int) (seed % 8), /* mayOverflow= */ false, /* isUpgrade= */ true);
     }
 
     Set<Outcome> run() {
@@ -135,6 +141,9 @@ final class MassCancelRun {
             }
             if (step == replacementStep) {
                 replaceSite(pickSite());
+            }
+            if (mayOverflow && random.nextInt(25) == 0) {
+                sendFlood(pickSite());
             }
             runAction(pickSite());
             injectFault(pickSite());
@@ -179,12 +188,22 @@ final class MassCancelRun {
         }
     }
 
+    /** Takes all of the shard's slots and ids for another account. */
+    private void sendFlood(TestSite site) {
+        for (int count = 0; count < SMALL_SHARD_SLOT_COUNT; count++) {
+            site.commit(site.commands.writeMassCancel(TRADER, ++lastFloodId, ALL_INSTRUMENTS));
+        }
+    }
+
     private void sendAhead(TestSite source, TestSite receiver) {
         List<PendingMassCancel> copies = new ArrayList<>();
         source.engine.scanPendingMassCancels(receiver.site, 0, Integer.MAX_VALUE, copies);
         source.engine.scanDeferredMassCancels(0, Integer.MAX_VALUE, copies);
         for (PendingMassCancel copy : copies) {
-            if (source != receiver && random.nextBoolean()) {
+            // A shard ignores the early copy of an id that it may have evicted.
+            boolean isSkipped =
+                    copy.accountId() != DEALER || (mayOverflow && !receiver.engine.needsEarlyMassCancel(copy));
+            if (source != receiver && !isSkipped && random.nextBoolean()) {
                 receiver.commit(receiver.commands.writeEarlyMassCancel(
                         copy.withFollowsTombstone(copy.isOfRules5() && random.nextBoolean())));
                 recordDelivery(receiver, massCancelsById.get(copy.requestId()));
@@ -376,6 +395,7 @@ final class MassCancelRun {
         for (TestSite.LoggedEvent logged : site.appliedEvents) {
             Event event = logged.event();
             if ((event.getType() == EventType.MASS_CANCEL_APPLIED || event.getType() == EventType.MASS_CANCELLED)
+                    && event.getAccountId() == DEALER
                     && filter.test(event)) {
                 copies.add(massCancelsById.get(event.getRequestId()));
             }

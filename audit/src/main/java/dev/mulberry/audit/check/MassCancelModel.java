@@ -5,12 +5,10 @@ import dev.mulberry.client.model.EventId;
 import dev.mulberry.protocol.Protocol;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -22,7 +20,6 @@ import java.util.stream.Stream;
 final class MassCancelModel {
     private static final int ALL_ACCOUNTS = -1;
     private static final long NO_SENDER = 0;
-    private static final int SLOT_COUNT = 8;
     private static final int RETAINED_ID_COUNT = 32_768;
 
     /** Under rules version 5 a mass cancel spares what is stamped later than this after its acceptance. */
@@ -60,7 +57,6 @@ final class MassCancelModel {
     private final Map<Scope, Map<Long, MassCancel>> massCancelsByScope = new HashMap<>();
     private final Map<EventId, MassCancel> massCancelsByCopy = new HashMap<>();
     private final Map<Integer, List<HistoryEvent>> withdrawalsByAccount = new HashMap<>();
-    private final Set<Scope> crowdedScopes = new HashSet<>();
     private final boolean mayHaveEvictedIds;
 
     MassCancelModel(List<HistoryEvent> history) {
@@ -86,9 +82,6 @@ final class MassCancelModel {
                 default -> {}
             }
         }
-        massCancelsByScope.keySet().stream()
-                .filter(scope -> countSenders(scope) > SLOT_COUNT)
-                .forEach(crowdedScopes::add);
         mayHaveEvictedIds =
                 massCancelsByScope.values().stream().mapToInt(Map::size).sum() > RETAINED_ID_COUNT;
     }
@@ -143,12 +136,11 @@ final class MassCancelModel {
     }
 
     /**
-     * Returns whether the site of {@code start} had applied no copy of {@code massCancel}, and nothing that supersedes all copies. In a
-     * scope with more senders than slots, it is enough that it lacked one copy.
+     * Returns whether the site of {@code start} had applied no copy of {@code massCancel}, and nothing that supersedes all copies.
      */
     boolean mayEnd(MassCancel massCancel, CausalPast start) {
-        if (mayHaveEvictedIds || crowdedScopes.contains(massCancel.scope)) {
-            return mayHaveEvictedIds || !massCancel.copies.stream().allMatch(start::containsEvent);
+        if (mayHaveEvictedIds) {
+            return true;
         }
         return massCancel.copies.stream().noneMatch(start::containsEvent)
                 && streamLaterMassCancels(massCancel)
@@ -182,18 +174,6 @@ final class MassCancelModel {
                 .computeIfAbsent(id, _ -> new MassCancel(scope, id));
         massCancel.copies.add(copy);
         massCancelsByCopy.put(copy.eventId(), massCancel);
-    }
-
-    /** Each mass cancel that has a copy without a sender can take a slot of its own. */
-    private long countSenders(Scope scope) {
-        return streamMassCancels(scope)
-                        .flatMapToLong(MassCancel::streamSenderIds)
-                        .filter(senderId -> senderId != NO_SENDER)
-                        .distinct()
-                        .count()
-                + streamMassCancels(scope)
-                        .filter(massCancel -> massCancel.streamSenderIds().anyMatch(senderId -> senderId == NO_SENDER))
-                        .count();
     }
 
     private Stream<MassCancel> streamLaterMassCancels(MassCancel massCancel) {

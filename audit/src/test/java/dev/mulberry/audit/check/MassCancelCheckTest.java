@@ -97,14 +97,13 @@ class MassCancelCheckTest extends CheckFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"8, false", "9, true"})
-    void acceptsCancelAfterACopyOnlyInAScopeWithMoreThanEightSenders(int senderCount, boolean valid) {
+    @ValueSource(ints = {8, 9, 100})
+    void detectsCancelAfterOneCopyInAScopeWithManySenders(int senderCount) {
         builder.addMassCancel(SITE_A, 1, NO_SENDER);
         LongStream.rangeClosed(1, senderCount).forEach(id -> builder.addMassCancel(SITE_B, id, NO_SENDER));
         builder.addCancelEvent(SITE_B, 1, builder.addPosting(SITE_A, 5));
 
-        assertThat(builder.findViolatedRules().contains(Rule.MASS_CANCEL_SPARES_LATER_ONES))
-                .isNotEqualTo(valid);
+        assertThat(builder.findViolatedRules()).contains(Rule.MASS_CANCEL_SPARES_LATER_ONES);
     }
 
     @Test

@@ -21,9 +21,10 @@ import org.agrona.collections.LongLongConsumer;
  * The latest mass cancels of each scope, and the index of each site's copy of them. From those indexes and a site's
  * IMPORTED events, it tells whether that site had a mass cancel at the end of its imported log.
  *
- * <p>A mass cancel supersedes its sender's lower ones, so a sender needs one slot. When the slots are full, the oldest
- * is merged into the overflow slot of the sites that logged it, which keeps only the highest index of each. A site then
- * counts as lacking all of that slot's mass cancels until it has imported one of those indexes.
+ * <p>A mass cancel supersedes its sender's lower ones, so a sender needs one slot. The shard keeps as many slots as it
+ * keeps ids, and beyond those the last eight of each scope. An older one is merged into the overflow slot of the sites
+ * that logged it, which keeps only the highest index of each. A site then counts as lacking all of that slot's mass
+ * cancels until it has imported one of those indexes, even if it has a copy of its own.
  *
  * <p>A scope is named by its row in {@link CancelScopes}. Only a logged or imported event may fill a slot.
  */
@@ -34,30 +35,29 @@ public final class AppliedMassCancels implements Withdrawals.ScopeAttachment {
     /** In place of a request id. */
     static final long NO_MASS_CANCEL = 0;
 
-    static final int SLOT_COUNT = 8;
+    private static final int RETAINED_SLOTS_PER_SCOPE = 8;
 
-    /** Overflow slots follow the others, one for each set of origins that is not empty. */
+    /** Bounds what a scan sends ahead for one scope. Older mass cancels arrive in the log. */
+    private static final int MAX_VISITED_SLOT_COUNT = 64;
+
+    /** One for each set of origins that is not empty. */
     private static final int OVERFLOW_SLOT_COUNT = (1 << MAX_SITE_COUNT) - 1;
 
-    private static final int NO_SLOT = -1;
-
-    private static final RowLayout SLOT_LAYOUT = new RowLayout();
-    private static final int REQUEST_ID = SLOT_LAYOUT.addLong();
-    private static final int SENDER_ID = SLOT_LAYOUT.addLong();
-
-    /** By origin: the index of its first copy, or 0. */
-    private static final int COPY_INDEXES = SLOT_LAYOUT.addLongs(MAX_SITE_COUNT);
-
     private static final RowLayout LAYOUT = KeyedRows.createLayout();
-    private static final int USED_SLOT_COUNT = LAYOUT.addInt();
 
-    /** The oldest first. */
-    private static final int SLOTS = LAYOUT.addLongs((SLOT_COUNT + OVERFLOW_SLOT_COUNT) * SLOT_LAYOUT.getWidth());
+    /** By site: the oldest slot that it may lack, or {@code NO_ROW}. A site never loses a mass cancel. */
+    private static final int UNCHECKED_SLOTS = LAYOUT.addInts(MAX_SITE_COUNT);
+
+    private static final int OVERFLOW_IDS = LAYOUT.addLongs(OVERFLOW_SLOT_COUNT);
+
+    /** By overflow slot and origin. */
+    private static final int OVERFLOW_INDEXES = LAYOUT.addLongs(OVERFLOW_SLOT_COUNT * MAX_SITE_COUNT);
 
     private final CancelScopes scopes;
     private final RowMeter meter;
     private final KeyedRows rows;
     private final Table table;
+    private final MassCancelSlots slots;
     private final OriginLogs logs;
     private final Membership membership;
 
@@ -68,6 +68,7 @@ public final class AppliedMassCancels implements Withdrawals.ScopeAttachment {
         StateStore store = state.store();
         rows = new KeyedRows(store, "appliedMassCancels", LAYOUT);
         table = rows.getTable();
+        slots = new MassCancelSlots(store, MassCancelIds.computeCapacity(state.settings()));
         scopes = state.withdrawals().getScopes();
         meter = store.getRowMeter();
         meter.addPool(rows, row -> scopes.getAccountId((int) rows.getFirstKey(row)));
@@ -78,19 +79,13 @@ public final class AppliedMassCancels implements Withdrawals.ScopeAttachment {
 
     /** Returns whether a slot of {@code scope}, which may be {@code NO_ROW}, has {@code requestId}. */
     public boolean containsId(int scope, long requestId) {
-        return findSlot(findRow(scope), requestId) != NO_SLOT;
+        return slots.findById(scope, requestId) != NO_ROW;
     }
 
     /** Returns the request id in the slot of {@code senderId}, or {@link #NO_MASS_CANCEL}. */
     long findLatestId(int scope, long senderId) {
-        int row = findRow(scope);
-        long latestId = NO_MASS_CANCEL;
-        for (int slot = 0; senderId != NO_SENDER && slot < countSlots(row); slot++) {
-            if (getCell(row, slot, SENDER_ID) == senderId) {
-                latestId = Math.max(latestId, getCell(row, slot, REQUEST_ID));
-            }
-        }
-        return latestId;
+        int slot = slots.findBySender(scope, senderId);
+        return slot == NO_ROW ? NO_MASS_CANCEL : slots.getRequestId(slot);
     }
 
     /** Gives a slot to the last event of {@code origin}, which is the first copy of its mass cancel at this site. */
@@ -100,32 +95,31 @@ public final class AppliedMassCancels implements Withdrawals.ScopeAttachment {
             row = rows.insertRow(scope, 0);
             meter.addRows(scopes.getAccountId(scope), 1);
         }
-        removeSupersededSlots(row, requestId, senderId);
-        if (countSlots(row) == SLOT_COUNT) {
-            overflowOldestSlot(row);
+        int slot = slots.addSlot(scope, requestId);
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            if (table.getInt(row, UNCHECKED_SLOTS + site) == NO_ROW) {
+                table.setInt(row, UNCHECKED_SLOTS + site, slot);
+            }
         }
-        int slot = countSlots(row);
-        table.setInt(row, USED_SLOT_COUNT, slot + 1);
-        setCell(row, slot, REQUEST_ID, requestId);
-        setCell(row, slot, SENDER_ID, senderId);
-        setCell(row, slot, COPY_INDEXES + origin, logs.getLastIndex(origin));
+        slots.setCopyIndex(slot, origin, logs.getLastIndex(origin));
         lastCopyIndexes.set(origin, 0, logs.getLastIndex(origin));
+        recordSender(slot, senderId);
+        int agedSlot = slots.takeAgedSlot();
+        if (agedSlot != NO_ROW && slots.countSlots(slots.getScope(agedSlot)) > RETAINED_SLOTS_PER_SCOPE) {
+            overflowOldestSlot(slots.getScope(agedSlot));
+        }
     }
 
     /** Records that the last event of {@code origin} is another copy of {@code requestId}, if a slot has that id. */
     public void recordCopy(int scope, int origin, long requestId, long senderId) {
-        int row = findRow(scope);
-        int slot = findSlot(row, requestId);
-        if (slot == NO_SLOT) {
+        int slot = slots.findById(scope, requestId);
+        if (slot == NO_ROW) {
             return;
         }
-        if (getCell(row, slot, COPY_INDEXES + origin) == 0) {
-            setCell(row, slot, COPY_INDEXES + origin, logs.getLastIndex(origin));
+        if (slots.getCopyIndex(slot, origin) == 0) {
+            slots.setCopyIndex(slot, origin, logs.getLastIndex(origin));
         }
-        if (getCell(row, slot, SENDER_ID) == NO_SENDER) {
-            setCell(row, slot, SENDER_ID, senderId);
-        }
-        removeSupersededSlots(row, requestId, senderId);
+        recordSender(slot, senderId);
     }
 
     /** Returns whether {@code site} has imported the first copy of every mass cancel of every scope. */
@@ -138,30 +132,35 @@ public final class AppliedMassCancels implements Withdrawals.ScopeAttachment {
         return true;
     }
 
-    /** Returns the id of a mass cancel of {@code scope} that {@code site} lacks, or {@link #NO_MASS_CANCEL}. */
+    /**
+     * Returns the id of a mass cancel of {@code scope} that {@code site} lacks, or {@link #NO_MASS_CANCEL}. It advances
+     * a replicated cursor, so only the application of an entry may call it.
+     */
     long findMissingId(int scope, int site) {
         int row = findRow(scope);
-        for (int slot = 0; row != NO_ROW && slot < SLOT_COUNT + OVERFLOW_SLOT_COUNT; slot++) {
-            if (getCell(row, slot, REQUEST_ID) != NO_MASS_CANCEL && !hasCopy(row, slot, site)) {
-                return getCell(row, slot, REQUEST_ID);
-            }
+        if (row == NO_ROW) {
+            return NO_MASS_CANCEL;
         }
-        return NO_MASS_CANCEL;
+        int slot = table.getInt(row, UNCHECKED_SLOTS + site);
+        while (slot != NO_ROW && hasCopy(slot, site)) {
+            slot = slots.findNext(slot);
+            table.setInt(row, UNCHECKED_SLOTS + site, slot);
+        }
+        return slot == NO_ROW ? findMissingOverflowId(row, site) : slots.getRequestId(slot);
     }
 
     /** Returns whether the log of {@code site} has a copy of {@code requestId}, which a slot must have to count. */
     boolean hasLoggedCopy(int scope, int site, long requestId) {
-        int row = findRow(scope);
-        int slot = findSlot(row, requestId);
-        return slot != NO_SLOT && getCell(row, slot, COPY_INDEXES + site) > 0;
+        int slot = slots.findById(scope, requestId);
+        return slot != NO_ROW && slots.getCopyIndex(slot, site) > 0;
     }
 
-    /** Passes to {@code consumer} the request id and sender of each slot that {@code site} lacks, the oldest first. */
+    /** Passes to {@code consumer} the request id and sender of the latest slots that {@code site} lacks, in order. */
     public void visitMissingSlots(int scope, int site, LongLongConsumer consumer) {
-        int row = findRow(scope);
-        for (int slot = 0; slot < countSlots(row); slot++) {
-            if (!hasCopy(row, slot, site)) {
-                consumer.accept(getCell(row, slot, REQUEST_ID), getCell(row, slot, SENDER_ID));
+        int slot = slots.findOldestOfLatest(scope, MAX_VISITED_SLOT_COUNT);
+        for (; slot != NO_ROW; slot = slots.findNext(slot)) {
+            if (!hasCopy(slot, site)) {
+                consumer.accept(slots.getRequestId(slot), slots.getSenderId(slot));
             }
         }
     }
@@ -181,76 +180,88 @@ public final class AppliedMassCancels implements Withdrawals.ScopeAttachment {
     public void deleteScope(int scope) {
         int row = findRow(scope);
         if (row != NO_ROW) {
+            while (slots.countSlots(scope) > 0) {
+                slots.deleteSlot(slots.findOldest(scope));
+            }
             rows.deleteRow(row);
             meter.addRows(scopes.getAccountId(scope), -1);
         }
     }
 
     /** Returns whether {@code site} has logged or imported a copy. */
-    private boolean hasCopy(int row, int slot, int site) {
+    private boolean hasCopy(int slot, int site) {
         for (int origin = 0; origin < MAX_SITE_COUNT; origin++) {
-            long copyIndex = getCell(row, slot, COPY_INDEXES + origin);
-            if (copyIndex > 0 && logs.getImportedIndex(site, origin) >= copyIndex) {
+            if (hasEvent(site, origin, slots.getCopyIndex(slot, origin))) {
                 return true;
             }
         }
         return false;
     }
 
-    private void removeSupersededSlots(int row, long requestId, long senderId) {
-        for (int slot = countSlots(row) - 1; senderId != NO_SENDER && slot >= 0; slot--) {
-            if (getCell(row, slot, SENDER_ID) == senderId && getCell(row, slot, REQUEST_ID) < requestId) {
-                removeSlot(row, slot);
+    private long findMissingOverflowId(int row, int site) {
+        for (int overflowSlot = 0; overflowSlot < OVERFLOW_SLOT_COUNT; overflowSlot++) {
+            long requestId = table.get(row, OVERFLOW_IDS + overflowSlot);
+            boolean isMissing = requestId != NO_MASS_CANCEL;
+            for (int origin = 0; isMissing && origin < MAX_SITE_COUNT; origin++) {
+                isMissing = !hasEvent(site, origin, table.get(row, getOverflowColumn(overflowSlot, origin)));
             }
+            if (isMissing) {
+                return requestId;
+            }
+        }
+        return NO_MASS_CANCEL;
+    }
+
+    private boolean hasEvent(int site, int origin, long index) {
+        return index > 0 && logs.getImportedIndex(site, origin) >= index;
+    }
+
+    /** Records that {@code senderId} sent the mass cancel of {@code slot}, and deletes the slot that is superseded. */
+    private void recordSender(int slot, long senderId) {
+        if (senderId == NO_SENDER) {
+            return;
+        }
+        int senderSlot = slots.findBySender(slots.getScope(slot), senderId);
+        if (senderSlot != NO_ROW && slots.getRequestId(senderSlot) < slots.getRequestId(slot)) {
+            deleteSlot(senderSlot);
+            senderSlot = NO_ROW;
+        }
+        if (senderSlot == NO_ROW && slots.getSenderId(slot) == NO_SENDER) {
+            slots.setSenderId(slot, senderId);
         }
     }
 
-    private void overflowOldestSlot(int row) {
+    private void overflowOldestSlot(int scope) {
+        int slot = slots.findOldest(scope);
         int origins = Sites.EMPTY_SET;
         for (int origin = 0; origin < MAX_SITE_COUNT; origin++) {
-            origins |= getCell(row, 0, COPY_INDEXES + origin) > 0 ? Sites.toSet(origin) : Sites.EMPTY_SET;
+            origins |= slots.getCopyIndex(slot, origin) > 0 ? Sites.toSet(origin) : Sites.EMPTY_SET;
         }
-        int overflowSlot = SLOT_COUNT + origins - 1;
-        setCell(row, overflowSlot, REQUEST_ID, getCell(row, 0, REQUEST_ID));
-        for (int field = COPY_INDEXES; field < COPY_INDEXES + MAX_SITE_COUNT; field++) {
-            setCell(row, overflowSlot, field, Math.max(getCell(row, 0, field), getCell(row, overflowSlot, field)));
+        int row = findRow(scope);
+        int overflowSlot = origins - 1;
+        table.set(row, OVERFLOW_IDS + overflowSlot, slots.getRequestId(slot));
+        for (int origin = 0; origin < MAX_SITE_COUNT; origin++) {
+            int column = getOverflowColumn(overflowSlot, origin);
+            table.set(row, column, Math.max(table.get(row, column), slots.getCopyIndex(slot, origin)));
         }
-        removeSlot(row, 0);
+        deleteSlot(slot);
     }
 
-    /** Moves the later slots down, and clears the last. */
-    private void removeSlot(int row, int removedSlot) {
-        int lastSlot = countSlots(row) - 1;
-        for (int slot = removedSlot; slot <= lastSlot; slot++) {
-            for (int field = 0; field < SLOT_LAYOUT.getWidth(); field++) {
-                setCell(row, slot, field, slot == lastSlot ? 0 : getCell(row, slot + 1, field));
+    private void deleteSlot(int slot) {
+        int row = findRow(slots.getScope(slot));
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            if (table.getInt(row, UNCHECKED_SLOTS + site) == slot) {
+                table.setInt(row, UNCHECKED_SLOTS + site, slots.findNext(slot));
             }
         }
-        table.setInt(row, USED_SLOT_COUNT, lastSlot);
+        slots.deleteSlot(slot);
     }
 
     private int findRow(int scope) {
         return scope == NO_ROW ? NO_ROW : rows.findRow(scope, 0);
     }
 
-    private int findSlot(int row, long requestId) {
-        for (int slot = 0; slot < countSlots(row); slot++) {
-            if (getCell(row, slot, REQUEST_ID) == requestId) {
-                return slot;
-            }
-        }
-        return NO_SLOT;
-    }
-
-    private int countSlots(int row) {
-        return row == NO_ROW ? 0 : table.getInt(row, USED_SLOT_COUNT);
-    }
-
-    private long getCell(int row, int slot, int field) {
-        return table.get(row, SLOTS + slot * SLOT_LAYOUT.getWidth() + field);
-    }
-
-    private void setCell(int row, int slot, int field, long value) {
-        table.set(row, SLOTS + slot * SLOT_LAYOUT.getWidth() + field, value);
+    private static int getOverflowColumn(int overflowSlot, int origin) {
+        return OVERFLOW_INDEXES + overflowSlot * MAX_SITE_COUNT + origin;
     }
 }

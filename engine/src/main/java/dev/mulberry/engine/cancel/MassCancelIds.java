@@ -3,6 +3,7 @@ package dev.mulberry.engine.cancel;
 import dev.mulberry.engine.ledger.EvictedIds;
 import dev.mulberry.engine.ledger.RequestRows;
 import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.site.Controls;
 import dev.mulberry.engine.state.KeyHash;
 import dev.mulberry.engine.state.KeyedRows;
@@ -41,7 +42,7 @@ public final class MassCancelIds {
     private final KeyedRows withdrawalIds;
 
     public MassCancelIds(ShardState state) {
-        capacity = Math.max(MIN_CAPACITY, state.settings().maxRetainedRequests() / RETAINED_REQUESTS_PER_ENTRY);
+        capacity = computeCapacity(state.settings());
         entries = new RecentTable(state.store(), "massCancelIds.recent", capacity, ENTRIES_PER_BUCKET);
         Table accounts = state.store().createTable("massCancelIds.evicted.singleRanges", 2);
         evictedIds =
@@ -52,6 +53,10 @@ public final class MassCancelIds {
                 new EvictedIds(state.store(), "massCancelIds.filtered", filteredRanges, 0, state.clock(), controls);
         filter = state.store().createTable("massCancelIds.filter", 1);
         withdrawalIds = new KeyedRows(state.store(), "massCancelIds.withdrawalIds", KeyedRows.createLayout());
+    }
+
+    static int computeCapacity(EngineSettings settings) {
+        return Math.max(MIN_CAPACITY, settings.maxRetainedRequests() / RETAINED_REQUESTS_PER_ENTRY);
     }
 
     public boolean containsId(int accountId, long requestId, int instrumentId) {

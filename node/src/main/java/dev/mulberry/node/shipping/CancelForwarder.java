@@ -21,8 +21,8 @@ import java.util.concurrent.TimeUnit;
 final class CancelForwarder {
     private static final int SCAN_STEP_ROWS = 256;
 
-    /** A scope has up to eight mass cancels of clients, and an unsolicited one. */
-    private static final int SCAN_STEP_SCOPES = SCAN_STEP_ROWS / 9;
+    /** A scope usually yields one mass cancel, and at most 64 and an account withdrawal. */
+    private static final int SCAN_STEP_SCOPES = 28;
 
     private static final long RESCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 

@@ -81,7 +81,8 @@ final class MassCancelModel {
         }
     }
 
-    private record Slot(MassCancel massCancel, CommittedEvent copy, long senderId) {}
+    /** {@code number} counts the slots that its site has taken in the shard. */
+    private record Slot(MassCancel massCancel, CommittedEvent copy, long senderId, long number) {}
 
     private record Application(MassCancel massCancel, long senderId, long sequence) {}
 
@@ -92,6 +93,11 @@ final class MassCancelModel {
         final Map<Scope, List<Application>> applicationsByScope = new HashMap<>();
         final SequencedSet<MassCancel> retainedMassCancels = new LinkedHashSet<>();
         final Set<MassCancel> operatorChanges = new HashSet<>();
+
+        /** The slots that eight others of their scope follow, and that are among the latest of the shard. */
+        final List<Slot> surplusSlots = new ArrayList<>();
+
+        long slotCount;
         boolean hasEvictedIds;
     }
 
@@ -236,14 +242,17 @@ final class MassCancelModel {
             view.retainedMassCancels.removeFirst().mayBeEvicted = true;
             view.hasEvictedIds = true;
         }
-        updateSlots(
-                view.slotsByScope.computeIfAbsent(massCancel.scope, _ -> new ArrayList<>()),
-                new Slot(massCancel, copy, getSenderId(copy)),
-                isNewId);
+        updateSlots(view, new Slot(massCancel, copy, getSenderId(copy), view.slotCount), isNewId);
+        Predicate<Slot> isOverflowed = slot -> view.slotCount - slot.number() > retainedIdCount;
+        view.surplusSlots.stream()
+                .filter(isOverflowed)
+                .forEach(slot -> slot.massCancel().overflowedCopies.add(slot.copy()));
+        view.surplusSlots.removeIf(isOverflowed);
     }
 
-    /** The slots serve only to tell when a scope is beyond its limit of senders. */
-    private static void updateSlots(List<Slot> slots, Slot arrival, boolean isNewId) {
+    /** The slots serve only to tell when a mass cancel is beyond the limits. */
+    private static void updateSlots(View view, Slot arrival, boolean isNewId) {
+        List<Slot> slots = view.slotsByScope.computeIfAbsent(arrival.massCancel().scope, _ -> new ArrayList<>());
         long id = arrival.massCancel().id;
         Predicate<Slot> hasSameSender = slot -> slot.senderId() != NO_SENDER && slot.senderId() == arrival.senderId();
         boolean isKnown = !isNewId
@@ -252,14 +261,14 @@ final class MassCancelModel {
                                 slot.massCancel().id == id || (hasSameSender.test(slot) && slot.massCancel().id > id));
         slots.removeIf(hasSameSender.and(slot -> slot.massCancel().id < id));
         slots.replaceAll(slot -> slot.massCancel().id == id && slot.senderId() == NO_SENDER
-                ? new Slot(slot.massCancel(), slot.copy(), arrival.senderId())
+                ? new Slot(slot.massCancel(), slot.copy(), arrival.senderId(), slot.number())
                 : slot);
         if (!isKnown) {
             slots.add(arrival);
+            view.slotCount++;
         }
         if (slots.size() > SLOT_COUNT) {
-            Slot oldest = slots.removeFirst();
-            oldest.massCancel().overflowedCopies.add(oldest.copy());
+            view.surplusSlots.add(slots.removeFirst());
         }
     }
 

@@ -100,14 +100,15 @@ class MassCancelCheckerTest {
     }
 
     @Test
-    void onlyANinthSenderExcusesTheOldestMassCancel() {
+    void onlyMoreSendersThanTheShardHasSlotsExcuseTheOldestMassCancel() {
         logMassCancel(SITE_A, 1, SESSION, SESSION);
         logMassCancel(SITE_B, 1, SESSION, SESSION);
         logPosting(SITE_B);
-        LongStream.rangeClosed(2, 8).forEach(id -> logMassCancel(SITE_A, id, SESSION + id, SESSION + id));
+        LongStream.rangeClosed(2, RETAINED_ID_COUNT)
+                .forEach(id -> logMassCancel(SITE_A, id, SESSION + id, SESSION + id));
         assertThatThrownBy(() -> logCancel(1)).hasMessageContaining("follows that mass cancel");
 
-        logMassCancel(SITE_A, 9, SESSION + 9, SESSION + 9);
+        logMassCancel(SITE_A, RETAINED_ID_COUNT + 1, SESSION - 1, SESSION - 1);
         logCancel(1);
     }
 

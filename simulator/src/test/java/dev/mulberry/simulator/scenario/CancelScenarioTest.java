@@ -142,6 +142,30 @@ class CancelScenarioTest extends Scenario {
     }
 
     @Test
+    void healSparesThePostingsThatFollowTheMassCancelsOfManyProcesses() {
+        startCluster();
+        SimulatedClient dealer = connectDealer("a");
+        SimulatedClient partitionedDealer = connectSecondSession(dealer, "c");
+        Fault partition = dropMessages(Links.around("c"));
+        runForMillis(3000);
+        for (int processNumber = 2; processNumber < 14; processNumber++) {
+            SimulatedClient process = simulation.connectAccount(dealer.getAccount(), "a");
+            process.setLastRequestId(processNumber * 1_000_000L);
+            cancelAll(process);
+        }
+        postOffer(dealer, 90);
+
+        Fault backlog = dropMessages(Links.around("c").and(Scenario::isEventBatch));
+        partition.heal();
+        runForMillis(3000);
+        postOffer(partitionedDealer, 7);
+        backlog.heal();
+        runForMillis(10_000);
+
+        assertThat(buy(connectTrader("b"), 200)).isEqualTo(97);
+    }
+
+    @Test
     void massCancelIsRelayedAheadToASiteThatIsPartitionedFromItsOwn() {
         startCluster();
         SimulatedClient dealer = connectDealer("a");
