@@ -4,7 +4,7 @@ import dev.mulberry.storage.FileSystem;
 import dev.mulberry.storage.FormatHeader;
 import dev.mulberry.storage.wal.WriteAheadLog;
 import java.io.IOException;
-import java.security.SecureRandom;
+import java.util.random.RandomGenerator;
 import org.agrona.concurrent.AtomicBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
@@ -29,15 +29,20 @@ public final class ContinuityRecord {
     private static final int VERIFIED_FLAGS_OFFSET = 64;
 
     private final AtomicBuffer memory;
+    private final RandomGenerator random;
 
-    /** {@code memory} has {@link #SIZE_BYTES}, which are zero after a boot. */
-    public ContinuityRecord(AtomicBuffer memory) {
+    /**
+     * {@code memory} has {@link #SIZE_BYTES}, which are zero after a boot. {@code random} must not repeat the sequence
+     * of an earlier start.
+     */
+    public ContinuityRecord(AtomicBuffer memory, RandomGenerator random) {
         this.memory = memory;
+        this.random = random;
     }
 
     /** Returns an empty record on the heap, for a node whose disk is in the same process. */
-    public static ContinuityRecord createInMemory() {
-        return new ContinuityRecord(new UnsafeBuffer(new byte[SIZE_BYTES]));
+    public static ContinuityRecord createInMemory(RandomGenerator random) {
+        return new ContinuityRecord(new UnsafeBuffer(new byte[SIZE_BYTES]), random);
     }
 
     /**
@@ -79,7 +84,7 @@ public final class ContinuityRecord {
     private void startLineage(FileSystem fileSystem, long nextBatchNumber) throws IOException {
         memory.putLongVolatile(LINEAGE_OFFSET, NO_LINEAGE);
         memory.setMemory(VERIFIED_FLAGS_OFFSET, WriteAheadLog.MAX_GROUP_COUNT, (byte) 0);
-        long lineage = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+        long lineage = random.nextLong(1, Long.MAX_VALUE);
         LINEAGE_FORMAT.replaceFile(fileSystem, LINEAGE_PATH, fields -> fields.putLong(lineage));
         storeNextBatchNumber(nextBatchNumber);
         memory.putLongVolatile(LINEAGE_OFFSET, lineage);

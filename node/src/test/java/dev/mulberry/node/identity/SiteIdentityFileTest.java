@@ -9,6 +9,7 @@ import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.storage.file.MemoryFileSystem;
 import java.io.IOException;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -35,7 +36,7 @@ class SiteIdentityFileTest {
 
         ReplicaStorage.bootstrap(
                 disk,
-                ContinuityRecord.createInMemory(),
+                ContinuityRecord.createInMemory(new SplittableRandom(1)),
                 nodeId,
                 SiteIdentity.ofIncarnation(2),
                 new Topology(1, 1, 1, List.of(nodeId)),

@@ -8,6 +8,8 @@ import dev.mulberry.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -18,9 +20,10 @@ class ContinuityRecordTest {
     private static final int GROUP = 3;
     private static final int LOG_BYTES = 1 << 16;
 
+    private final RandomGenerator random = new SplittableRandom(1);
     private final byte[] memory = new byte[ContinuityRecord.SIZE_BYTES];
     private final MemoryFileSystem disk = new MemoryFileSystem();
-    private final ContinuityRecord record = new ContinuityRecord(new UnsafeBuffer(memory));
+    private final ContinuityRecord record = new ContinuityRecord(new UnsafeBuffer(memory), random);
     private WriteAheadLog log;
 
     @BeforeEach
@@ -54,7 +57,7 @@ class ContinuityRecordTest {
     @Test
     void copyThatAnotherHostHasContinuedIsUnverified() throws IOException {
         MemoryFileSystem copy = disk.copy();
-        log = openLog(copy, ContinuityRecord.createInMemory());
+        log = openLog(copy, ContinuityRecord.createInMemory(random));
         writeBatch(() -> {});
         log.syncBatch();
 
@@ -100,7 +103,8 @@ class ContinuityRecordTest {
             log.syncBatch();
         }
 
-        ContinuityRecord recordAtNotification = new ContinuityRecord(new UnsafeBuffer(memoryAtNotification.getFirst()));
+        ContinuityRecord recordAtNotification =
+                new ContinuityRecord(new UnsafeBuffer(memoryAtNotification.getFirst()), random);
 
         assertThat(openLog(backup, recordAtNotification).wasDamaged()).isTrue();
     }

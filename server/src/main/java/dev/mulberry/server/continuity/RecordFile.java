@@ -12,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
 import java.util.Set;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -27,7 +28,8 @@ public final class RecordFile implements Closeable {
             channel.truncate(0).write(ByteBuffer.allocate(ContinuityRecord.SIZE_BYTES));
         }
         record = new ContinuityRecord(
-                new UnsafeBuffer(channel.map(FileChannel.MapMode.READ_WRITE, 0, ContinuityRecord.SIZE_BYTES)));
+                new UnsafeBuffer(channel.map(FileChannel.MapMode.READ_WRITE, 0, ContinuityRecord.SIZE_BYTES)),
+                new SecureRandom());
     }
 
     /**

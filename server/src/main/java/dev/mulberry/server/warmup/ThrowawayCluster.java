@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -113,7 +114,7 @@ final class ThrowawayCluster implements PeerDirectory {
                     node.resources().backgroundApply(),
                     /* fastFailureDetection= */ false);
             FileSystem fileSystem = new MemoryFileSystem();
-            ContinuityRecord continuity = ContinuityRecord.createInMemory();
+            ContinuityRecord continuity = ContinuityRecord.createInMemory(new SplittableRandom());
             Node.bootstrap(fileSystem, continuity, node.nodeId(), SiteIdentity.UNRECORDED, getTopology(), settings);
             NodeConfig config = new NodeConfig(node.nodeId(), getTopology(), settings, operatorHash);
             NodeServer server =

@@ -24,7 +24,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,7 @@ public final class SimulatedNode {
     private final List<ReplacedHost> replacedHosts = new ArrayList<>();
     private final Cluster cluster;
     private final SimulatedClock clock;
+    private final RandomGenerator lineageRandom;
 
     /** The operator's copy of the archives of this node's earlier disks. */
     private final MemoryFileSystem archiveBackup = new MemoryFileSystem();
@@ -45,7 +48,7 @@ public final class SimulatedNode {
     private NodeConfig config;
     private MemoryFileSystem disk = new MemoryFileSystem();
     private DiskProvenance provenance = new DiskProvenance();
-    private ContinuityRecord continuity = ContinuityRecord.createInMemory();
+    private ContinuityRecord continuity;
     private int attestationHoldCount;
     private long diskLatencyNanos = NORMAL_DISK_LATENCY.toNanos();
     private boolean isDiskHung;
@@ -57,6 +60,8 @@ public final class SimulatedNode {
         this.cluster = cluster;
         this.config = config;
         clock = new SimulatedClock(cluster.getScheduler());
+        lineageRandom = new SplittableRandom(cluster.getScheduler().getSeed() + config.nodeId());
+        continuity = ContinuityRecord.createInMemory(lineageRandom);
     }
 
     public int getId() {
@@ -370,7 +375,7 @@ public final class SimulatedNode {
     }
 
     private void clearContinuityRecord() {
-        continuity = ContinuityRecord.createInMemory();
+        continuity = ContinuityRecord.createInMemory(lineageRandom);
         cluster.getHostListener().onContinuityLost(this);
     }
 

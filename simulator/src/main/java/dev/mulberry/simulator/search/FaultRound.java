@@ -29,7 +29,7 @@ record FaultRound(Simulation simulation, RandomWorkload workload, RandomChoices 
         }
         simulation.runFor(choices.chooseDuration(1000));
         boolean losesSite = simulation.getLiveSiteNames().size() == NodeId.MAX_SITE_COUNT && random.nextInt(3) == 0;
-        SiteLoss siteLoss = losesSite ? new SiteLoss(simulation, choices, diskFaults) : null;
+        SiteLoss siteLoss = losesSite ? new SiteLoss(simulation, choices, diskFaults, restoreFaults) : null;
         List<FaultKind> kinds = Stream.of(
                         diskFaults.listKinds(),
                         restoreFaults.listKinds(),
@@ -54,7 +54,7 @@ record FaultRound(Simulation simulation, RandomWorkload workload, RandomChoices 
         }
         simulation.runFor(phaseDuration);
         faults.stop();
-        restoreFaults.stop();
+        restoreFaults.endRestores();
         workload.stop();
         simulation.healAndVerify();
     }

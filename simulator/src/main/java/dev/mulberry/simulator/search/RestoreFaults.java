@@ -48,7 +48,7 @@ final class RestoreFaults {
     }
 
     /** Puts all current disks back. */
-    void stop() {
+    void endRestores() {
         List.copyOf(activeRestores).forEach(this::endRestore);
     }
 

@@ -39,15 +39,17 @@ final class SiteLoss {
     private final Simulation simulation;
     private final RandomChoices choices;
     private final DiskFaults diskFaults;
+    private final RestoreFaults restoreFaults;
     private final Recorder recorder;
     private final String siteName;
     private final int backupEventCount;
 
     /** Chooses the site and copies its disks. No fault may be active. */
-    SiteLoss(Simulation simulation, RandomChoices choices, DiskFaults diskFaults) {
+    SiteLoss(Simulation simulation, RandomChoices choices, DiskFaults diskFaults, RestoreFaults restoreFaults) {
         this.simulation = simulation;
         this.choices = choices;
         this.diskFaults = diskFaults;
+        this.restoreFaults = restoreFaults;
         recorder = simulation.getCluster().getRecorder();
         siteName = choices.chooseSiteName();
         simulation
@@ -179,6 +181,8 @@ final class SiteLoss {
     /** Starts some or all nodes of the replacement on their predecessors' disks, until the operator corrects that. */
     private void runOnRetiredDisks() {
         simulation.runFor(choices.chooseDuration(3000));
+        // The disks that return afterwards must be the current ones.
+        restoreFaults.endRestores();
         List<Fault> faults = new ArrayList<>();
         backups.forEach((node, retiredDisk) -> {
             if (choices.getRandom().nextBoolean()) {
