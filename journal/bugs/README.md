@@ -15,6 +15,7 @@
 - [A failover at a lagging site lost a cancel that was sent ahead](cancels/failover-drops-early-cancel.md)
 - [A site with a full disk filled an order 8 s after its mass cancel](cancels/full-disk-dropped-early-mass-cancel.md)
 - [After clocks were set back, other sites filled a cancelled posting](cancels/future-timestamps-block-cancels.md)
+- [A heal ended a dealer's book at the healthy site after nine mass cancels](cancels/heal-ends-book-after-nine-senders.md)
 - [A post that waited in a node survived its session's mass cancel](cancels/held-post-survives-mass-cancel.md)
 - [A held posting resumed although a mass cancel for all instruments covered it](cancels/held-posting-missed-other-scope.md)
 - [A hung node triggered cancel-on-disconnect for connected dealers](cancels/hung-node-and-cancel-on-disconnect.md)
@@ -50,7 +51,6 @@
 - [The id of a deferred mass cancel could be reused without a refusal](cancels/reused-id-of-deferred-mass-cancel.md)
 - [A reused mass cancel id was never refused in schema versions before 3](cancels/reused-mass-cancel-id-in-old-schema.md)
 - [One account's continuous sweep keeps other accounts' postings held](cancels/sweep-blocks-held-postings.md)
-- [A heal ended a dealer's book at the healthy site after nine mass cancels](cancels/heal-ends-book-after-nine-senders.md)
 - [Cancels of unknown targets take the rows of other accounts' postings](cancels/unknown-cancels-take-posting-rows.md)
 - [An unlogged mass cancel is not relayed to the third site](cancels/unlogged-mass-cancel-is-not-relayed.md)
 - [A site filled a posting that it imported after an unlogged mass cancel](cancels/unlogged-mass-cancel-missed-imports.md)
