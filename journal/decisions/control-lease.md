@@ -64,5 +64,4 @@ Three dead control voters now stop a whole site, where some shards used to go on
 
 No exit code rests on the lease: a command exits with 0 only if nodes report the change as applied.
 
-If every node has reported a halt while a shard had no leader, and that shard's next leader has restarted since, it can fill
-until it hears the control leader: about 250 ms, and at most the first lease. This was found by reading.
+The first lease at first let a restarted leader [fill after a reported halt](../bugs/operator-changes/restarted-leader-fills-after-halt.md).

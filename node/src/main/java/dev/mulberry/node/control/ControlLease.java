@@ -14,7 +14,10 @@ public final class ControlLease {
 
     private volatile long expiryNanos = Loop.NO_DEADLINE;
 
-    /** The first call grants one lease without an announcement, so that an ordinary restart halts nothing. */
+    /**
+     * The first call grants one lease without an announcement, so that an ordinary restart halts nothing. The node's shards
+     * still log nothing until it has reference data.
+     */
     void startOnce(long nowNanos) {
         if (expiryNanos == Loop.NO_DEADLINE) {
             expiryNanos = nowNanos + DURATION.toNanos();
@@ -34,6 +37,6 @@ public final class ControlLease {
         return "has been without its site's control leader for over " + DURATION.toSeconds()
                 + " s. Halts cannot reach it, so the shards that it leads have halted themselves, and resume when the"
                 + " leader is back. Start or reconnect a majority of the control group's voters. To keep the site"
-                + " halted, give the halt at another site with --site.";
+                + " halted, give the halt at another site with --site, or repeat it when the leader is back.";
     }
 }

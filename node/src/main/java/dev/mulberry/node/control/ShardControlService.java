@@ -36,6 +36,9 @@ final class ShardControlService implements ShardService {
     /** Whether the venue is halted once this leader's proposals have been applied. */
     private boolean proposedVenueHalt;
 
+    /** Set for a leader whose node has started without reference data, and so may lack a change that is in force. */
+    private boolean awaitingControlState;
+
     ShardControlService(Shard shard, ControlLease lease, LongConsumer appliedVersionConsumer) {
         this.shard = shard;
         this.lease = lease;
@@ -56,6 +59,7 @@ final class ShardControlService implements ShardService {
     @Override
     public void onLeadershipGained() {
         proposedVenueHalt = shard.getEngine().isHalted(Protocol.ALL_INSTRUMENTS);
+        setAwaitingControlState(!shard.getNodeContext().getReferenceData().isLoaded());
         poll(shard.getLoopContext().getTimeSource().getMonotonicNanos());
     }
 
@@ -97,8 +101,24 @@ final class ShardControlService implements ShardService {
         if (shardVersion > 0 && (isLeaseExpired || data.getVersion() == shardVersion)) {
             proposeVenueHalt(shardVersion, isVenueHalted);
         }
+        if (awaitingControlState && hasControlState(data, isLeaseExpired)) {
+            setAwaitingControlState(false);
+        }
         // A common grid lets all shards of a loop share one wake-up.
         return Loop.computeNextTick(nowNanos, CHECK_INTERVAL_NANOS);
+    }
+
+    /** Returns whether the engine has applied the node's reference data or, without any, the halt of an expired lease. */
+    private boolean hasControlState(ReferenceData data, boolean isLeaseExpired) {
+        ShardEngine engine = shard.getEngine();
+        return data.isLoaded()
+                ? engine.getControlVersion() >= data.getVersion()
+                : isLeaseExpired && engine.isHalted(Protocol.ALL_INSTRUMENTS);
+    }
+
+    private void setAwaitingControlState(boolean awaiting) {
+        awaitingControlState = awaiting;
+        shard.setAwaitingControlState(awaiting);
     }
 
     /** Proposes the closes that have a number instead of an id. It precedes a resume of the same version. */

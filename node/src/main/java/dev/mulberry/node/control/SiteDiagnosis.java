@@ -32,7 +32,8 @@ final class SiteDiagnosis {
 
     int countServingShards() {
         return (int) nodes.stream()
-                .filter(node -> node.clock().mayStamp() && !node.controlLeaseExpired())
+                .filter(node ->
+                        node.clock().mayStamp() && node.referenceDataVersion() > 0 && !node.controlLeaseExpired())
                 .flatMap(node -> node.replicas().stream())
                 .filter(replica -> replica.leader() && !replica.awaitingRollbackCheck() && replica.group() < shardCount)
                 .mapToInt(ReplicaRow::group)

@@ -406,7 +406,8 @@ final class CommandQueue {
             case OVERLOADED -> "the shard is at its capacity and takes only cancels";
             case DISK_FULL -> "the disk of the shard's leader is nearly full, and it takes only cancels";
             case CLOCK_UNSYNCHRONIZED -> "the clock of the shard's leader failed its check, and it takes only cancels";
-            case UNAVAILABLE -> "the shard takes only cancels until the other sites have verified its log";
+            case UNAVAILABLE ->
+                "the shard takes only cancels until it has the site's halts, and the other sites have verified its log";
             case NOT_CAUGHT_UP -> "a mass cancel that this site has yet to import would end the request; retry in 1 s";
             case SITE_RETIRED -> "this site has been retired";
             default -> "the shard refused the request";

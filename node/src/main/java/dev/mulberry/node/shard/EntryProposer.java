@@ -50,6 +50,7 @@ final class EntryProposer {
     private final TimeSource timeSource;
     private EntryWriter entry = new EntryWriter();
     private boolean originLogVerified;
+    private boolean awaitingControlState;
     private IntSupplier deferredCancelCount = () -> 0;
     private boolean hasStampedEntry;
     private final LongUnaryOperator[] silenceSourcesBySite = new LongUnaryOperator[NodeId.MAX_SITE_COUNT];
@@ -136,9 +137,7 @@ final class EntryProposer {
         if (entry.hasCommands()) {
             return nowNanos;
         }
-        if (deferredCancelCount.getAsInt() > 0
-                && unappliedEntryCount == 0
-                && !(originLogVerified && clockGuard.mayStamp())) {
+        if (deferredCancelCount.getAsInt() > 0 && unappliedEntryCount == 0 && !(originLogVerified && canStamp())) {
             return Math.min(
                     nowNanos + STAMPING_RETRY_NANOS,
                     lastProposedShardTimeNanos + DEFERRAL_ENTRY_INTERVAL_NANOS - shardTimeOffsetNanos);
@@ -151,7 +150,7 @@ final class EntryProposer {
         if (dueNanos > nowNanos + shardTimeOffsetNanos) {
             return dueNanos - shardTimeOffsetNanos;
         }
-        return originLogVerified && clockGuard.mayStamp() ? nowNanos : nowNanos + STAMPING_RETRY_NANOS;
+        return originLogVerified && canStamp() ? nowNanos : nowNanos + STAMPING_RETRY_NANOS;
     }
 
     boolean isOriginLogVerified() {
@@ -160,6 +159,14 @@ final class EntryProposer {
 
     void setOriginLogVerified(boolean originLogVerified) {
         this.originLogVerified = originLogVerified;
+    }
+
+    void setAwaitingControlState(boolean awaitingControlState) {
+        this.awaitingControlState = awaitingControlState;
+    }
+
+    boolean canStamp() {
+        return !awaitingControlState && clockGuard.mayStamp();
     }
 
     void setSilenceSource(int site, LongUnaryOperator source) {
@@ -183,7 +190,7 @@ final class EntryProposer {
         long wallNanos = clockGuard.readCheckedWallNanos();
         long nowNanos = timeSource.getMonotonicNanos();
         lastProposedShardTimeNanos = nowNanos + shardTimeOffsetNanos;
-        writer.writeHeader(wallNanos, lastProposedShardTimeNanos, originLogVerified);
+        writer.writeHeader(wallNanos, lastProposedShardTimeNanos, originLogVerified && !awaitingControlState);
         TimeEstimate reference = clockGuard.getReferenceEstimate();
         long rawNanos = timeSource.getRawMonotonicNanos();
         if (reference != null && wallNanos != HybridTimestamp.UNSTAMPED) {

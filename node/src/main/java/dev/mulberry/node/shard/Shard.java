@@ -62,6 +62,9 @@ public interface Shard {
      */
     void setOriginLogVerified(boolean verified);
 
+    /** Sets whether the engine may lack a halt that is in force. While it may, this replica's entries log no event. */
+    void setAwaitingControlState(boolean awaiting);
+
     /**
      * Sets, for this leadership, the function from monotonic time to the nanoseconds since the last contact with {@code site}. Each entry carries its result.
      */
@@ -76,7 +79,7 @@ public interface Shard {
     /** Records a second site's word that it has committed that far, ahead of the import of its acknowledgement. */
     void raiseConfirmedIndex(long index);
 
-    /** Returns whether the node's clock currently passes its check. */
+    /** Returns whether the node's clock currently passes its check, and no control state is awaited. */
     boolean canStamp();
 
     /** Sends a message from this shard's address, and returns false if it was dropped. */

@@ -309,6 +309,11 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     }
 
     @Override
+    public void setAwaitingControlState(boolean awaiting) {
+        proposer.setAwaitingControlState(awaiting);
+    }
+
+    @Override
     public void setSilenceSource(int site, LongUnaryOperator source) {
         proposer.setSilenceSource(site, source);
     }
@@ -326,7 +331,7 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
 
     @Override
     public boolean canStamp() {
-        return node.getClockGuard().mayStamp();
+        return proposer.canStamp();
     }
 
     @Override

@@ -42,6 +42,9 @@ public abstract class InMemoryLeader implements Shard, EngineListener {
     public void setSilenceSource(int site, LongUnaryOperator source) {}
 
     @Override
+    public void setAwaitingControlState(boolean awaiting) {}
+
+    @Override
     public final ShardEngine getEngine() {
         return engine;
     }

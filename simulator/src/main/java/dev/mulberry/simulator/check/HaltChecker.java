@@ -22,7 +22,8 @@ import java.util.function.IntFunction;
 
 /**
  * Checks that a halt works whenever a site can fill. A site's fills end within the manual's 10 s of losing its control
- * leader, and within 10 s of a halt of the venue reaching any of its nodes. The start of a node restarts both periods.
+ * leader, and within 10 s of a halt of the venue reaching any of its nodes. The start of a node restarts the second
+ * period, because its disk may be older than the halt.
  */
 public final class HaltChecker {
     /** The 10 s, plus the error of a timestamp and the delay of a relayed announcement. */
@@ -55,7 +56,9 @@ public final class HaltChecker {
     /** Call it when the node of {@code shard} starts. */
     public ShardService createReplicaObserver(Shard shard) {
         int site = shard.getNodeContext().getSite();
-        recordsBySite.put(site, new SiteRecord());
+        SiteRecord record = getRecord(site);
+        record.highestVersion = 0;
+        record.haltedSinceNanos = NOT_HALTED;
         return new ShardService() {
             @Override
             public int getSchemaId() {

@@ -39,9 +39,9 @@ class DeadlineScenarioTest extends Scenario {
         trader = connectTrader("b");
     }
 
-    /** A site with a clock fault still imports, so only there does the quota precede the expiry. */
+    /** The quota precedes the expiry where a leader imports before it may log: after a restart, or with a clock fault. */
     @ParameterizedTest
-    @CsvSource({"RESTART, NO_LOCAL_QUOTA", "PAUSE, NO_LOCAL_QUOTA", "CLOCK_FAULT, OVERLOADED"})
+    @CsvSource({"RESTART, OVERLOADED", "PAUSE, NO_LOCAL_QUOTA", "CLOCK_FAULT, OVERLOADED"})
     void queuedOrderExpiresDuringAnOutageAlthoughItsQuotaArrives(Outage outage, Reason expectedReason) {
         postOffer(dealer, 900);
         TrackedRequest<Order> order = queueOrder(3000);

@@ -17,6 +17,7 @@ import dev.mulberry.simulator.runtime.Scheduler;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RequestStatusScenarioTest extends Scenario {
@@ -25,12 +26,11 @@ class RequestStatusScenarioTest extends Scenario {
         startCluster();
         SimulatedClient dealer = connectDealer("a");
         TrackedRequest<Post> oldPosting = postWithClockId(dealer, 90_000);
-        long initialNanos = measureResolution(dealer, postWithClockId(dealer, 9), 0);
+        long initialNanos = measureMedianResolution(dealer);
         fillOrders(connectTrader("a"), 2_000);
         runForMillis(2_000);
 
-        assertThat(measureResolution(dealer, postWithClockId(dealer, 9), 0))
-                .isLessThan(initialNanos + TimeUnit.MILLISECONDS.toNanos(5));
+        assertThat(measureMedianResolution(dealer)).isLessThan(initialNanos + TimeUnit.MILLISECONDS.toNanos(5));
         measureResolution(dealer, oldPosting, 20_000);
     }
 
@@ -132,6 +132,15 @@ class RequestStatusScenarioTest extends Scenario {
     }
 
     /** Cancels {@code posting}, and returns the nanoseconds that reading its fills then takes. */
+    /** The simulated latencies are random, and single samples differ by up to 8 ms. */
+    private long measureMedianResolution(SimulatedClient dealer) {
+        long[] samplesNanos = LongStream.generate(() -> measureResolution(dealer, postWithClockId(dealer, 9), 0))
+                .limit(7)
+                .sorted()
+                .toArray();
+        return samplesNanos[samplesNanos.length / 2];
+    }
+
     private long measureResolution(SimulatedClient dealer, TrackedRequest<Post> posting, long expectedQuantity) {
         TrackedRequest<Cancel> cancel = simulation.awaitOutcome(dealer.cancel(posting));
         Scheduler scheduler = simulation.getCluster().getScheduler();
