@@ -17,5 +17,8 @@ A scheme is in use if over half of the symbols that resemble it have its check d
 numbers can still pass that test by chance, one in five for a single number, and then needs `--accept-symbol`. That costs a repeated
 command, where the opposite error is permanent.
 
+An independent tester (a model) found that `1055128`, the CUSIP 001055128 without its zeros, loaded beside other CUSIPs. One in ten such numbers
+has a SEDOL's check digit, and as the only symbol of that form it made SEDOLs a scheme in use. A symbol that is restored to a CUSIP now counts for no later scheme.
+
 For tick sizes, comparing with the roundings of 1/2^n was considered, but 0.004 and 0.008 are both roundings and usable ticks. The rule
 is instead that a whole price must be on the grid. A fraction states any other tick exactly, so no option is needed.

@@ -1,5 +1,6 @@
 package dev.mulberry.cli;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
@@ -49,12 +50,22 @@ final class IdentifierCheck {
             new Scheme("ISIN", 12, "[A-Z]{2}[0-9A-Z]{9}\\d", ISINCheckDigit.ISIN_CHECK_DIGIT),
             new Scheme("SEDOL", 7, "\\d{5,7}|[0-9B-Z&&[^EIOU]]{6}\\d", SedolCheckDigit.SEDOL_CHECK_DIGIT));
 
-    private final List<Scheme> usedSchemes;
+    private final List<Scheme> usedSchemes = new ArrayList<>();
 
     /** @param symbolSets the sets in any of which a scheme may be in use, such as a file's symbols and the venue's */
     IdentifierCheck(List<Collection<String>> symbolSets) {
-        usedSchemes = SCHEMES.stream()
-                .filter(scheme -> symbolSets.stream().anyMatch(scheme::isUsedBy))
+        for (Scheme scheme : SCHEMES) {
+            if (symbolSets.stream().map(this::listUnexplainedSymbols).anyMatch(scheme::isUsedBy)) {
+                usedSchemes.add(scheme);
+            }
+        }
+    }
+
+    /** A CUSIP without its two leading zeros can have a SEDOL's check digit, and is then no evidence that SEDOLs are in use. */
+    private List<String> listUnexplainedSymbols(Collection<String> symbols) {
+        return symbols.stream()
+                .filter(symbol -> usedSchemes.stream()
+                        .allMatch(scheme -> scheme.restoreIdentifier(symbol).isEmpty()))
                 .toList();
     }
 

@@ -118,14 +118,15 @@ final class ReferenceFiles {
         StringWriter text = new StringWriter();
         try (CsvWriter writer =
                 CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(text)) {
-            writer.writeRecord(ACCOUNT, ROLE, SECRET, MAX_QUANTITY, MAX_RATE);
+            writer.writeRecord(ACCOUNT, ROLE, SECRET, MAX_QUANTITY, MAX_RATE, SUSPEND_AFTER);
             for (AccountDefinition account : accounts) {
                 writer.writeRecord(
                         account.name(),
                         account.role().name().toLowerCase(Locale.ROOT),
                         account.secret(),
                         Objects.toString(account.maxQuantity(), ""),
-                        Objects.toString(account.maxRequestsPerSecond(), ""));
+                        Objects.toString(account.maxRequestsPerSecond(), ""),
+                        Objects.toString(account.suspendAfterMillis(), ""));
             }
         }
         return text.toString();

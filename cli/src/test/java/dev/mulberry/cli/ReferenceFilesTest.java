@@ -3,7 +3,10 @@ package dev.mulberry.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mulberry.client.model.AccountDefinition;
 import dev.mulberry.client.model.InstrumentDefinition;
+import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.Secrets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +32,7 @@ class ReferenceFilesTest {
             594918104 17275R102 38259P509          | other CUSIPs
             594918104 17275R102 3825P508           | other CUSIPs
             US0378331005 US5949181045 US0378331006 | other ISINs
+            594918104 17275R102 1055128            | CUSIP 001055128
             B0YBKJ7 263494                         | SEDOL 0263494
             """)
     void damagedIdentifierIsRefused(String symbols, String expectedCause) {
@@ -43,6 +47,22 @@ class ReferenceFilesTest {
                 .hasMessageContaining("other CUSIPs");
         assertThat(readSymbols("38259P509", Set.of(CUSIPS.split(" ")), Set.of("38259P509")))
                 .hasSize(1);
+    }
+
+    @Test
+    void sedolThatResemblesADamagedCusipLoadsBesideOtherSedols() throws IOException {
+        assertThat(readSymbols("1055128", Set.of("B0YBKJ7", "0263494"), Set.of()))
+                .hasSize(1);
+    }
+
+    @Test
+    void fileOfGeneratedSecretsKeepsEveryLimit() throws IOException {
+        List<AccountDefinition> accounts = List.of(
+                new AccountDefinition("bank-1", AccountRole.DEALER, Secrets.generateSecret(), 5000L, 20L, 1500L));
+        Path file =
+                Files.writeString(instrumentDirectory.resolve("secrets.csv"), ReferenceFiles.formatAccounts(accounts));
+
+        assertThat(ReferenceFiles.readAccounts(file, List.of(), _ -> {})).isEqualTo(accounts);
     }
 
     @Test
