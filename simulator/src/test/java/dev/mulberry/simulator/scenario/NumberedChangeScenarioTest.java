@@ -3,6 +3,8 @@ package dev.mulberry.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.model.Order;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
 import dev.mulberry.simulator.check.TrackedRequest;
 import dev.mulberry.simulator.runtime.Links;
 import dev.mulberry.simulator.workload.SimulatedClient;
@@ -82,6 +84,20 @@ class NumberedChangeScenarioTest extends OperatorScenario {
         runCommand("a", "close", "");
 
         assertThat(isSecondCloseRunAtTheHeal(List.of("a"), 500)).isTrue();
+    }
+
+    @Test
+    void closeThatWinsOverAConcurrentResumeEndsTheOrdersThatPrecededIt() {
+        dropMessages(Links.around("c"));
+        runAndReverseCommand("c", "close", "");
+        TrackedRequest<Order> order = placeRestingOrder(connectTrader("c"));
+        runCommand("a", "close", "");
+        healLinks();
+
+        boolean isHalted = getEngine("c").isHalted(Protocol.ALL_INSTRUMENTS);
+        runCommand("a", "resume", "");
+        assertThat(isHalted).isTrue();
+        assertThat(order.getReason()).isEqualTo(Reason.HALTED);
     }
 
     @Test

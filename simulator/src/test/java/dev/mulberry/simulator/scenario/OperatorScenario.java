@@ -113,7 +113,11 @@ abstract class OperatorScenario extends Scenario {
 
     /** Starts a cluster that stays under rules version 5, as if node b3 still ran release 0.6.0. */
     final void startClusterBeforeUpgrade() throws IOException {
-        simulation = new Simulation(ClusterSettings.DEFAULT, 1, null);
+        startClusterBeforeUpgrade(ClusterSettings.DEFAULT);
+    }
+
+    final void startClusterBeforeUpgrade(ClusterSettings settings) throws IOException {
+        simulation = new Simulation(settings, 1, null);
         for (SimulatedNode node : simulation.getLiveNodes()) {
             RulesVersionFile.writeVersion(node.getDisk(), 5);
         }

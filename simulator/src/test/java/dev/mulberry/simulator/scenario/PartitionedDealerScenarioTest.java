@@ -107,6 +107,47 @@ class PartitionedDealerScenarioTest extends Scenario {
     }
 
     @Test
+    void repriceIsFinalOnceThePartitionedSiteIsRetiredAndIsPendingAtNoReplacement() {
+        EventId amendId = repriceDuringPartition();
+        destroySite("c");
+        simulation.awaitResult(simulation.getOperator("a").retireSite("c"));
+        runForMillis(3000);
+        assertThat(readPendingSites(amendId)).isEmpty();
+
+        simulation.getNetwork().healAll();
+        simulation.replaceSite("c");
+        simulation.awaitResult(simulation.getOperator("a").joinSite("c"));
+        runForMillis(10_000);
+
+        assertThat(readPendingSites(amendId)).isEmpty();
+    }
+
+    @Test
+    void dealerIsToldOfAReplacementSite() {
+        List<String> notices = recordReachabilityNotices();
+        destroySite("c");
+        simulation.awaitResult(simulation.getOperator("a").retireSite("c"));
+        runForMillis(3000);
+        assertThat(notices).containsExactly("c false");
+
+        simulation.replaceSite("c");
+        simulation.awaitResult(simulation.getOperator("a").joinSite("c"));
+        runForMillis(10_000);
+
+        assertThat(notices).containsExactly("c false", "c true");
+    }
+
+    @Test
+    void defaultSuspensionSparesPostingsWhileAThirdSiteRelaysTheirHome() {
+        setDefaults(0, 2000);
+        postOffer(dealer, 900);
+        dropMessages(Links.between("a", "c"));
+        runForMillis(6000);
+
+        assertThat(buyLocally(trader, 1)).isEqualTo(1);
+    }
+
+    @Test
     void checkerFiresIfASiteThatLacksARepriceIsLeftOut() {
         EventId amendId = repriceDuringPartition();
         RepriceChecker checker = new RepriceChecker(simulation.getCommittedLogs());
@@ -123,13 +164,7 @@ class PartitionedDealerScenarioTest extends Scenario {
     @ParameterizedTest
     @ValueSource(strings = {"both", "inbound", "outbound"})
     void dealerIsToldOnceOfAPartitionAndOfItsEndDespiteFailovers(String direction) {
-        List<String> notices = new ArrayList<>();
-        var _ = new SessionDriver(simulation.getCluster(), 0, "dealer-2", new SessionListener() {
-            @Override
-            public void onSiteReachabilityChanged(int site, boolean reachable) {
-                notices.add(Protocol.formatSite(site) + " " + reachable);
-            }
-        });
+        List<String> notices = recordReachabilityNotices();
         restartLeader();
         assertThat(notices).isEmpty();
 
@@ -149,6 +184,18 @@ class PartitionedDealerScenarioTest extends Scenario {
         runForMillis(4000);
 
         assertThat(notices).containsExactly("c false", "c true");
+    }
+
+    /** Returns the list to which a new dealer's session at site a adds its notices. */
+    private List<String> recordReachabilityNotices() {
+        List<String> notices = new ArrayList<>();
+        var _ = new SessionDriver(simulation.getCluster(), 0, "dealer-2", new SessionListener() {
+            @Override
+            public void onSiteReachabilityChanged(int site, boolean reachable) {
+                notices.add(Protocol.formatSite(site) + " " + reachable);
+            }
+        });
+        return notices;
     }
 
     private void restartLeader() {
