@@ -236,7 +236,10 @@ final class AccountsCommand {
     }
 
     @Command(name = "enable", description = "Let a disabled account trade again.")
-    static final class EnableCommand extends AccountChangeCommand {
+    static final class EnableCommand extends SiteChangeCommand {
+        @Parameters(paramLabel = "ACCOUNT", description = "The account to enable.")
+        private String name = "";
+
         @Override
         CompletableFuture<String> sendChange(Session session) {
             return new Administration(session).enableAccount(name);

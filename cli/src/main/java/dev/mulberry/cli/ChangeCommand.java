@@ -3,7 +3,6 @@ package dev.mulberry.cli;
 import dev.mulberry.client.Session;
 import dev.mulberry.node.control.ChangeResult;
 import dev.mulberry.node.control.ControlJson;
-import dev.mulberry.node.control.ControlLease;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,9 +13,9 @@ abstract class ChangeCommand extends SessionCommand {
     /** Returns a future for one line of JSON per command sent. */
     abstract CompletableFuture<String> sendChange(Session session) throws IOException;
 
-    /** Tells the operator how to put the change in force at {@code pendingSites}. */
+    /** Returns how to put the change in force at {@code pendingSites}, after a space, or nothing if there is no way. */
     String describeRemedy(List<String> pendingSites) {
-        return "A halt can be repeated with --site " + String.join(" and with --site ", pendingSites);
+        return "";
     }
 
     @Override
@@ -35,8 +34,8 @@ abstract class ChangeCommand extends SessionCommand {
         }
         if (!pendingSites.isEmpty()) {
             throw new IllegalStateException("the change is saved, but site " + String.join(" and site ", pendingSites)
-                    + " may be trading without it. A node that loses its control leader halts its shards within "
-                    + ControlLease.DURATION.toSeconds() + " s. " + describeRemedy(pendingSites));
+                    + " may be running without it. The cause is a partition, or a shard whose leader did not answer."
+                    + describeRemedy(pendingSites));
         }
         return ExitCode.OK;
     }

@@ -101,7 +101,7 @@ final class InstrumentsCommand {
     }
 
     @Command(name = "delist", description = "End all trading in an instrument. It cannot be undone; its history stays.")
-    static final class DelistCommand extends ChangeCommand {
+    static final class DelistCommand extends SiteChangeCommand {
         @Parameters(paramLabel = "INSTRUMENT", description = "The instrument's symbol.")
         private String symbol = "";
 

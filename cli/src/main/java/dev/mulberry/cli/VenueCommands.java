@@ -32,7 +32,7 @@ final class VenueCommands {
     }
 
     @Command(name = "halt", description = "Stop trading in an instrument or the venue. Cancels are still accepted.")
-    static final class HaltCommand extends ChangeCommand {
+    static final class HaltCommand extends SiteChangeCommand {
         @Mixin
         private HaltTarget target = new HaltTarget();
 
@@ -56,7 +56,7 @@ final class VenueCommands {
     @Command(
             name = "resume",
             description = "End a halt of an instrument or the venue. With --all, it also opens after a close.")
-    static final class ResumeCommand extends ChangeCommand {
+    static final class ResumeCommand extends SiteChangeCommand {
         @Mixin
         private HaltTarget target = new HaltTarget();
 

@@ -15,6 +15,7 @@ import dev.mulberry.client.model.Outcome;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.client.model.Resolution;
+import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.client.session.SessionOptions;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Instrument;
@@ -33,11 +34,13 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -54,6 +57,7 @@ class SiteCommandTest {
     private static final long PRICE = 100;
 
     private final String secret = Secrets.generateSecret();
+    private Path secretFile;
     private LocalCluster cluster;
     private MulberryClient client;
     private Instrument instrument;
@@ -66,6 +70,7 @@ class SiteCommandTest {
                 .shardCount(2)
                 .nodeSetting("cores", "1")
                 .build());
+        secretFile = Files.writeString(directory.resolve("dealer.secret"), secret);
         cluster.waitUntilReady(READY_TIMEOUT);
         client = MulberryClient.create(cluster.getConfiguration().getAuthorityCertificateFile());
         Session operator = openSession(0, "operator", cluster.getConfiguration().readOperatorSecret());
@@ -168,10 +173,8 @@ class SiteCommandTest {
         assertThat(String.join(" ", disable)).isEqualTo("accounts disable dealer --site c --id case-17");
         runCommand(1, close);
         runCommand(1, disable);
-        for (String site : List.of("a", "c")) {
-            runCommand(1, "resume", "--all", "--site", site);
-            runCommand(1, "accounts", "enable", "dealer", "--site", site);
-        }
+        runCommand(1, findCommandForSiteC("resume", "--all"));
+        runCommand(1, findCommandForSiteC("accounts", "enable", "dealer"));
         RequestHandle posting = dealer.submit(Post.offer(dealer.nextRequestId(), instrument, PRICE, 9_000));
         posting.getOutcome().join();
         cluster.applyFault(new Fault(Fault.Kind.HEAL, "c"));
@@ -181,6 +184,45 @@ class SiteCommandTest {
         assertThat(runCommand(1, close)).contains("has already ended");
         assertThat(runCommand(0, "changes")).contains("id case-17", "cancel postings, id " + close[close.length - 1]);
         assertThat(runCommand(1, "close", "--id", "")).contains("id must not be empty");
+    }
+
+    @Test
+    void haltPrintsACommandThatKeepsItsSymbolAParameter() {
+        Session operator = openSession(0, "operator", cluster.getConfiguration().readOperatorSecret());
+        new Administration(operator).loadInstruments(List.of("-X", "T 4'$A")).join();
+        cluster.applyFault(new Fault(Fault.Kind.PARTITION, "c"));
+
+        assertThat(runCommand(1, "halt", "T 4'$A")).contains("\n  mulberry halt 'T 4'\\''$A' --config ");
+        String[] halt = findCommandForSiteC("halt", "--", "-X");
+        assertThat(String.join(" ", halt)).isEqualTo("halt --site c -- -X");
+        assertThat(runCommand(1, halt)).contains("halted -X", "site a and site b");
+    }
+
+    @Test
+    void dealerLearnsOfAPartitionAndItsRepriceIsFinalOnlyWithoutThatSite() throws InterruptedException {
+        Map<Integer, Boolean> reachabilityBySite = new ConcurrentHashMap<>();
+        Session dealer = client.connect(
+                        cluster.getConfiguration().getClientAddresses(0),
+                        SessionOptions.of("dealer", secret),
+                        new SessionListener() {
+                            @Override
+                            public void onSiteReachabilityChanged(int site, boolean reachable) {
+                                reachabilityBySite.put(site, reachable);
+                            }
+                        })
+                .join();
+        Post posting = Post.offer(dealer.nextRequestId(), instrument, PRICE, 9_000);
+        dealer.submit(posting).getConfirmation().join();
+        assertThat(runAmend(0, posting, "99", "60")).contains("AMENDED");
+
+        cluster.applyFault(new Fault(Fault.Kind.PARTITION, "c"));
+        assertThat(runAmend(1, posting, "98", "0")).contains("AMENDED", "is in force, but not final at site");
+        while (reachabilityBySite.getOrDefault(2, true)) {
+            Thread.sleep(20);
+        }
+
+        runCommand(0, "site", "retire", "c", "--force");
+        assertThat(runAmend(0, posting, "97", "60")).contains("AMENDED");
     }
 
     @Test
@@ -224,6 +266,18 @@ class SiteCommandTest {
         return command.replace("  mulberry ", "").replace(configOption, "").split(" ", -1);
     }
 
+    private String runAmend(int expectedExitCode, Post posting, String price, String waitSeconds) {
+        return runCommand(
+                expectedExitCode,
+                "amend",
+                "ACME",
+                Long.toString(posting.requestId()),
+                "--account=dealer",
+                "--secret-file=" + secretFile,
+                "--price=" + price,
+                "--wait=" + waitSeconds);
+    }
+
     private void replaceNodesOfSiteC() throws InterruptedException {
         List<String> nodeNames = IntStream.rangeClosed(1, NODES_PER_SITE)
                 .mapToObj(number -> "c" + number)
@@ -265,14 +319,14 @@ class SiteCommandTest {
     private String runCommand(int expectedExitCode, String... arguments) {
         StringWriter output = new StringWriter();
         PrintWriter writer = new PrintWriter(output, true);
-        String[] allArguments = Stream.concat(
-                        Stream.of(arguments),
-                        Stream.of("--config", cluster.getConfigurationFile().toString()))
-                .toArray(String[]::new);
+        List<String> allArguments = new ArrayList<>(List.of(arguments));
+        allArguments.addAll(
+                allArguments.contains("--") ? allArguments.indexOf("--") : allArguments.size(),
+                List.of("--config", cluster.getConfigurationFile().toString()));
         int exitCode = MulberryCommand.createCommandLine()
                 .setOut(writer)
                 .setErr(writer)
-                .execute(allArguments);
+                .execute(allArguments.toArray(String[]::new));
         assertThat(exitCode).as("exit code, with output: %s", output).isEqualTo(expectedExitCode);
         return output.toString();
     }
