@@ -103,6 +103,7 @@
 - [`accounts load` set limits on the account `operator`](commands/load-limits-initial-operator.md)
 - [`mulberry cancel` exited with 0 before the cancel was final](commands/pending-cancel-exit-code.md)
 - [A repeated load saved secrets that did not work](commands/unusable-generated-secrets.md)
+- [Commands gave wrong advice about a partitioned site, and a saved file lost a limit](commands/wrong-advice-for-a-partitioned-site.md)
 
 ## fix
 
@@ -232,6 +233,7 @@
 - [A close on both sides of a cut ran again after a missed resume](operator-changes/repeated-close-after-missed-resume.md)
 - [`close --cancel-postings` after a `close` cancelled nothing](operator-changes/repeated-close-keeps-postings.md)
 - [A close on both sides of a cut ran again at the heal](operator-changes/repeated-close.md)
+- [A restarted shard leader filled after a halt was reported as in force](operator-changes/restarted-leader-fills-after-halt.md)
 - [A retired site said that it had saved a halt](operator-changes/retired-site-saves-operator-changes.md)
 - [A site skipped a close for which it had not been closed](operator-changes/skipped-close.md)
 
