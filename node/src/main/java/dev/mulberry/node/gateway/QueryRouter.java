@@ -109,9 +109,19 @@ final class QueryRouter {
         return stepsById.isEmpty() ? Loop.NO_DEADLINE : nextCheckNanos;
     }
 
+    /** Gives the slot to the account's oldest waiting step. Otherwise the next step of the same query would always take it. */
     private void endStep(Step step) {
-        if (step.counted) {
-            sentStepCountsByAccountId.decrementAndGet(step.query.accountId);
+        int accountId = step.query.accountId;
+        if (!step.counted || sentStepCountsByAccountId.getAndDecrement(accountId) < MAX_SENT_STEPS_PER_ACCOUNT) {
+            return;
+        }
+        for (Step waiting : stepsById.values()) {
+            if (waiting.query.accountId == accountId && !waiting.counted && waiting.sentTerm == NOT_SENT) {
+                sendIfDue(waiting, context.getNowNanos());
+                if (waiting.counted) {
+                    return;
+                }
+            }
         }
     }
 

@@ -39,6 +39,28 @@ class QuerySchedulingTest extends VenueFixture {
     }
 
     @Test
+    void aShortQueryOvertakesTheLongSearchesOfTheAccountsOtherSessions() {
+        buyUnits(trader, 1, HISTORY_ORDER_COUNT);
+        List<FakeClient> searchers = List.of(venue.connect("a1", "dealer-1"), venue.connect("a1", "dealer-1"));
+        for (int count = 0; count < SEARCH_COUNT; count++) {
+            searchers.forEach(searcher ->
+                    searcher.sendMessage(new RequestStatusQueryEncoder(), query -> query.requestId(UNUSED_REQUEST_ID)));
+        }
+        venue.runMillis(1);
+
+        dealer.post(1, 0, POSTED_QUANTITY);
+        for (int millis = 0; millis < 10_000 && dealer.repeatedReports.isEmpty(); millis++) {
+            venue.runMillis(1);
+        }
+
+        assertThat(dealer.repeatedReports).hasSize(1);
+        assertThat(searchers)
+                .flatMap(searcher -> searcher.mapMessages(new RequestStatusDecoder(), RequestStatusDecoder::last))
+                .isNotEmpty()
+                .doesNotContain(BooleanType.TRUE);
+    }
+
+    @Test
     void cancelsThatAPartitionKeepsPendingAreRepeatedWithoutASearch() {
         streamPostingIds().forEach(postingId -> dealer.post(postingId, 0, 3000));
         venue.runMillis(30);

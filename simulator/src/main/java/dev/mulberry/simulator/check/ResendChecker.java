@@ -2,6 +2,7 @@ package dev.mulberry.simulator.check;
 
 import static dev.mulberry.simulator.runtime.Violation.require;
 
+import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Report;
@@ -72,6 +73,22 @@ public final class ResendChecker implements SessionListener {
                 "resend of a request that the shard must remember has an unknown outcome (%s): %s",
                 detail,
                 request);
+    }
+
+    @Override
+    public void onConnected(LogonDetails logon) {
+        recorder.recordOccurrence(
+                "resend.connections",
+                logon,
+                reportsByOpenRequest.keySet().stream().map(Request::requestId).toList());
+    }
+
+    @Override
+    public void onDisconnected(MulberryException cause) {
+        recorder.recordOccurrence(
+                "resend.disconnections",
+                cause,
+                reportsByOpenRequest.keySet().stream().map(Request::requestId).toList());
     }
 
     @Override
