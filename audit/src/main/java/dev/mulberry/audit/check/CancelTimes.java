@@ -33,7 +33,7 @@ final class CancelTimes {
     private final Map<PostingId, Long> timestampsByPosting = new HashMap<>();
     private final Map<AccountAtSite, Queue<HistoryEvent>> unwithdrawnPostings = new HashMap<>();
 
-    /** @param massCancels sees the events of {@code site} before the callers of {@link #mayBeCancelled} do */
+    /** Requires that {@code massCancels} sees each event before the callers of {@link #mayBeCancelled} do. */
     CancelTimes(
             int site,
             List<HistoryEvent> history,

@@ -16,7 +16,18 @@ import java.util.stream.IntStream;
  */
 final class EventTimes {
     /** One origin log. The three arrays have one element for each event. */
-    private record Log(long[] positions, long[] earliestNanos, long[] latestNanos) {
+    private static final class Log {
+        final long[] positions;
+        final long[] earliestNanos;
+        final long[] latestNanos;
+
+        Log(long[] positions) {
+            this.positions = positions;
+            earliestNanos = new long[positions.length];
+            latestNanos = new long[positions.length];
+            Arrays.fill(latestNanos, Long.MAX_VALUE);
+        }
+
         int findIndex(EventId eventId) {
             return Arrays.binarySearch(positions, eventId.position());
         }
@@ -30,9 +41,9 @@ final class EventTimes {
                 .toList();
         traces.forEach(trace -> trace.reports().forEach(received -> addReport(trace, received)));
         for (Log log : logsByOrigin) {
-            Arrays.parallelPrefix(log.earliestNanos(), Math::max);
-            for (int index = log.latestNanos().length - 2; index >= 0; index--) {
-                log.latestNanos()[index] = Math.min(log.latestNanos()[index], log.latestNanos()[index + 1]);
+            Arrays.parallelPrefix(log.earliestNanos, Math::max);
+            for (int index = log.latestNanos.length - 2; index >= 0; index--) {
+                log.latestNanos[index] = Math.min(log.latestNanos[index], log.latestNanos[index + 1]);
             }
         }
     }
@@ -40,14 +51,13 @@ final class EventTimes {
     long getEarliestNanos(HistoryEvent event) {
         Log log = logsByOrigin.get(event.eventId().origin());
         return Math.max(
-                log.earliestNanos()[log.findIndex(event.eventId())],
-                event.wallNanos() - HistoryCheck.CLOCK_BOUND_NANOS);
+                log.earliestNanos[log.findIndex(event.eventId())], event.wallNanos() - HistoryCheck.CLOCK_BOUND_NANOS);
     }
 
     long getLatestNanos(HistoryEvent event) {
         Log log = logsByOrigin.get(event.eventId().origin());
         return Math.min(
-                log.latestNanos()[log.findIndex(event.eventId())], event.wallNanos() + HistoryCheck.CLOCK_BOUND_NANOS);
+                log.latestNanos[log.findIndex(event.eventId())], event.wallNanos() + HistoryCheck.CLOCK_BOUND_NANOS);
     }
 
     private void addReport(RequestTrace trace, Received received) {
@@ -55,11 +65,11 @@ final class EventTimes {
         Log log = logsByOrigin.get(eventId.origin());
         int index = received.isLogged() ? log.findIndex(eventId) : -1;
         if (index >= 0) {
-            log.latestNanos()[index] = Math.min(log.latestNanos()[index], received.wallNanos());
+            log.latestNanos[index] = Math.min(log.latestNanos[index], received.wallNanos());
             // A cancel can be logged before its target is sent.
             if (received.report().requestId() == trace.getRequest().requestId()) {
-                log.earliestNanos()[index] = Math.max(
-                        log.earliestNanos()[index], trace.getFirstCopy().wallNanos());
+                log.earliestNanos[index] =
+                        Math.max(log.earliestNanos[index], trace.getFirstCopy().wallNanos());
             }
         }
     }
@@ -71,8 +81,6 @@ final class EventTimes {
                 .mapToLong(EventId::position)
                 .sorted()
                 .toArray();
-        long[] latestNanos = new long[positions.length];
-        Arrays.fill(latestNanos, Long.MAX_VALUE);
-        return new Log(positions, new long[positions.length], latestNanos);
+        return new Log(positions);
     }
 }

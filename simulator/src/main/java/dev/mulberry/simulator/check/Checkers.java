@@ -7,6 +7,7 @@ import dev.mulberry.client.model.Request;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventCodec;
+import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.MessageHeaders;
@@ -16,6 +17,7 @@ import dev.mulberry.node.shard.Shard;
 import dev.mulberry.node.shard.ShardService;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.protocol.PostingState;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Recorder;
@@ -153,6 +155,7 @@ public final class Checkers {
 
     private final class ReplicaObserver implements ShardService {
         private final Shard shard;
+        private final List<CommittedEvent> postingsImportedInEntry = new ArrayList<>();
 
         ReplicaObserver(Shard shard) {
             this.shard = shard;
@@ -169,7 +172,9 @@ public final class Checkers {
                         new EventId(shard.getShardId(), origin, position), runningHash, copyEvent(event));
                 checkCommit(site, committed);
             }
-            massCancelModel.recordApplication(getViewKey(), committed);
+            if (massCancelModel.recordApplication(getViewKey(), committed) && event.getType() == EventType.POSTED) {
+                postingsImportedInEntry.add(committed);
+            }
             stoppedPostingChecker.recordApplication(getViewKey(), event, engine);
             operatorChangeChecker.checkApplication(getViewKey(), committed, engine);
             timestampChecker.checkApplication(getViewKey(), origin, index, event, engine.getFrontier());
@@ -177,6 +182,9 @@ public final class Checkers {
 
         @Override
         public void onEntryWork(int inputCount, long rowCount) {
+            postingsImportedInEntry.forEach(
+                    posted -> massCancelChecker.checkImport(getViewKey(), posted, () -> isUnstopped(posted)));
+            postingsImportedInEntry.clear();
             operatorChangeChecker.recordDisabledAccounts(getViewKey(), shard.getEngine());
             MatchingChecker.checkEntryWork(shard.getEngine(), inputCount, rowCount);
         }
@@ -229,6 +237,14 @@ public final class Checkers {
                     scheduler.getWallNanos());
             answerChecker.checkCommit(committed);
             stoppedPostingChecker.checkCommit(getViewKey(), committed);
+        }
+
+        private boolean isUnstopped(CommittedEvent posted) {
+            Event event = posted.event();
+            return shard.getEngine().getPostingQuotas(event.getInstrumentId(), 0, Integer.MAX_VALUE).stream()
+                    .anyMatch(quota -> quota.accountId() == event.getAccountId()
+                            && quota.requestId() == event.getRequestId()
+                            && quota.state() != PostingState.CANCEL_PENDING);
         }
 
         private TimestampChecker.ViewKey getViewKey() {

@@ -18,13 +18,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
  * Checks four properties against the {@link MassCancelModel}:
  *
  * <ul>
- *   <li>Complete: a site that has a mass cancel fills nothing whose own site had not received it.
+ *   <li>Complete: a site that has a mass cancel fills nothing whose own site had not received it, and stops such a posting at its import.
  *   <li>Sparing: a mass cancel ends nothing that a site accepted after receiving it.
  *   <li>Converged: after the heal, nothing is live that a surviving mass cancel must end.
  *   <li>Withdrawn: what a session sent before a mass cancel neither starts nor fills at a site that has accepted that mass cancel from it,
@@ -54,7 +55,7 @@ final class MassCancelChecker {
         }
     }
 
-    /** @param isFromSender whether the session that first sent {@code massCancel} got this answer, and so had sent its names */
+    /** Records an answer. Only the session that first sent {@code massCancel} has named its earlier requests. */
     void recordAcceptance(ViewKey view, RequestKey massCancel, int instrumentId, boolean isFromSender) {
         model.recordAcceptance(
                 view, new Scope(view.shard(), massCancel.accountId(), instrumentId), massCancel.requestId());
@@ -93,6 +94,17 @@ final class MassCancelChecker {
             }
             default -> {}
         }
+    }
+
+    /** Checks a posting after the entry that imported it at {@code view}. A fill would need quota there, which is rare. */
+    void checkImport(ViewKey view, CommittedEvent posted, BooleanSupplier isUnstopped) {
+        model.findStart(new RequestKey(
+                        posted.event().getAccountId(), posted.event().getRequestId()))
+                .flatMap(start -> model.findAppliedMassCancels(view, start)
+                        .filter(massCancel -> model.mustEnd(massCancel, start))
+                        .findFirst())
+                .ifPresent(massCancel -> require(
+                        !isUnstopped.getAsBoolean(), "%s has not stopped %s, which %s ends", view, posted, massCancel));
     }
 
     /** Describes a posting or order that a mass cancel has yet to end, if there is one. */

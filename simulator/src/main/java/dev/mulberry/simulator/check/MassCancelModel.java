@@ -108,7 +108,7 @@ final class MassCancelModel {
     private final int retainedIdCount;
     private long sequence;
 
-    /** @param retainedIdCount the number of mass cancel ids that a shard must remember */
+    /** Models shards that must remember {@code retainedIdCount} mass cancel ids. */
     MassCancelModel(int retainedIdCount) {
         this.retainedIdCount = retainedIdCount;
     }
@@ -124,12 +124,12 @@ final class MassCancelModel {
         }
     }
 
-    /** Sees each event of any origin at every replica that applies it. */
-    void recordApplication(ViewKey viewKey, CommittedEvent committed) {
+    /** Sees each event of any origin at every replica that applies it. Returns whether this is the first of its site. */
+    boolean recordApplication(ViewKey viewKey, CommittedEvent committed) {
         View view = getView(viewKey);
         int origin = committed.id().origin();
         if (committed.getIndex() <= view.lastIndexes[origin]) {
-            return;
+            return false;
         }
         view.lastIndexes[origin] = committed.getIndex();
         Event event = committed.event();
@@ -147,6 +147,17 @@ final class MassCancelModel {
             Scope scope = new Scope(viewKey.shard(), event.getAccountId(), event.getInstrumentId());
             applyCopy(viewKey, getMassCancel(scope, event.getRequestId()), committed);
         }
+        return true;
+    }
+
+    /** Returns the mass cancels in the scope of {@code start} of which {@code viewKey} has logged or imported a copy. */
+    Stream<MassCancel> findAppliedMassCancels(ViewKey viewKey, Start start) {
+        long[] lastIndexes = getView(viewKey).lastIndexes;
+        return findMassCancels(start)
+                .filter(massCancel -> massCancel.arrivalSequences.containsKey(viewKey))
+                .filter(massCancel -> massCancel.copies.stream()
+                        .anyMatch(
+                                copy -> copy.getIndex() <= lastIndexes[copy.id().origin()]));
     }
 
     Optional<Start> findStart(RequestKey request) {

@@ -46,6 +46,16 @@ class MassCancelCheckerTest {
     }
 
     @Test
+    void importedPostingThatStaysFillableIsCaught() {
+        logMassCancel(SITE_A, 1, SESSION, SESSION);
+        CommittedEvent posted = commitEvent(SITE_B, createEvent(EventType.POSTED, DEALER, POSTING_ID));
+
+        checker.checkImport(createView(SITE_C), posted, () -> true);
+        assertThatThrownBy(() -> checker.checkImport(createView(SITE_A), posted, () -> true))
+                .hasMessageContaining("has not stopped");
+    }
+
+    @Test
     void fillAfterAnAcceptanceWithoutAnEventIsCaught() {
         logPosting(SITE_A);
         checker.recordSend(DEALER, new MassCancel(1, BOND), SESSION);
