@@ -1,6 +1,8 @@
 # Failures in the last checks of release 0.6.0
 
-**Open.** Found by the simulator and the audit. No checker was changed for them.
+Found by the simulator and the audit. No checker was changed for them in that release. Since then, the request that ran twice and the audit's alarms have proved to be
+[faults of the checkers](deadline-and-resend-checkers.md), the cancelled posting a fault of [numbered closes](../decisions/close-ids.md), and
+[the rule on ages is gone](checkers-without-clocks.md).
 
 ## Simulator
 
@@ -20,3 +22,30 @@
 
 Four of their postings were looked up in the history. Each dealer had already sent a cancel or mass cancel. In two cases the site logged that cancel just after the order, within
 the same millisecond. The likely cause is that a cancel that overtakes a backlog stops its target before it has an event, while `CancelTimes` counts from events. The other alarms were not examined.
+
+## All runs
+
+These runs are of release 0.6.0, on one 32-core host.
+
+| Test | Commit | Result |
+|---|---|---|
+| Simulator, 20,000 seeds from 7,000,000 | 14abf2c | **Seven failed** |
+| Simulator, 2,000 seeds from 8,000,000 | fe5de43 | **One failed** |
+| 41 planted bugs | fe5de43 | All are caught within 400 seeds |
+| The audit at 150,000 requests/s, with a retirement | 14abf2c | **Failed** three matching rules; the rules of the five guarantees passed |
+| An upgrade from 0.5.0 at 1,000 requests/s | fe5de43 | Passed |
+
+These tests were last run on release 0.5.0 (commit 98aa686), on virtual machines.
+
+| Test | Result |
+|---|---|
+| Two audits on nine 6-core machines, with and without io_uring, at about 138,000 requests/s for 80 s: power loss of a node and a site, a clock 2 s fast, a partition, and a retirement under load | Both passed |
+| A site cut off for ten minutes, at 5,000 requests/s on one 8-core machine | Passed |
+| The same at 12,000 requests/s on nine machines | **Failed, and proves nothing:** by mistake, the cut was healed only after the check |
+| An upgrade from 0.4.0 (commit 22fcc78) at 5,000 requests/s, with link faults, the client of 0.4.0 and this release's FIX gateway | Passed |
+| Groups of five, at 3,000 requests/s | Passed |
+| A lost and replaced site at 5,000 requests/s, with `fix`, `export`, `stalls` and `instruments` | Passed |
+
+In this release, `fill-after-quota-wait` and `missed-disable-is-skipped` need over 200 seeds, and a search of several hundred missed `retirement-revokes-cancel`. `CheckersTest` and `ClusterCheckersTest` fire their checkers directly.
+
+[The journal of the audit](audit.md#the-pass-on-98aa686) has the number of checks of each promise, and what was not audited.

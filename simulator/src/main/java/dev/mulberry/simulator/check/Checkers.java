@@ -239,12 +239,14 @@ public final class Checkers {
             stoppedPostingChecker.checkCommit(getViewKey(), committed);
         }
 
+        /** Rules version 5 can suspend a posting until it has decided. */
         private boolean isUnstopped(CommittedEvent posted) {
             Event event = posted.event();
             return shard.getEngine().getPostingQuotas(event.getInstrumentId(), 0, Integer.MAX_VALUE).stream()
                     .anyMatch(quota -> quota.accountId() == event.getAccountId()
                             && quota.requestId() == event.getRequestId()
-                            && quota.state() != PostingState.CANCEL_PENDING);
+                            && quota.state() != PostingState.CANCEL_PENDING
+                            && quota.state() != PostingState.SUSPENDED);
         }
 
         private TimestampChecker.ViewKey getViewKey() {
