@@ -14,8 +14,8 @@ removes those cases, so the checkers had to be written again, from the design an
 | Run the engine's slots and watermarks as a second implementation | It would share the engine's mistakes |
 | **One model that says which mass cancel *must* and which *may* end a request** | Chosen. It needs only the order in which each site applied events |
 
-The simulator's model knows the true order of sends too, so it needs no sender id to say what must end. It simulates the eight slots only to tell which
-copy is beyond the limit. The audit's model has only the history, and so excuses more in a scope that has ever had nine senders. A copy of rules
+The simulator's model knows the true order of sends too, so it needs no sender id to say what must end. It simulates the slots only to tell which
+copy is beyond the limits. The audit's model has only the history, and excuses every mass cancel of a shard that may have evicted one. A copy of rules
 version 5 is one extra condition in each. Closes and disables are also checked against the operators' commands, since a model that trusts the
 logged id cannot see that an id was ignored.
 
@@ -33,6 +33,7 @@ logged id cannot see that an id was ignored.
 | A mass cancel ends a request "outside of its scope", in about 1 of 1,000 seeds | A session that followed a `HISTORY_EXPIRED` had resent the request, and so named it. The model kept only the first send |
 | A colliding session takes another's report | It had not sent its own request yet |
 | A repeat of another session's mass cancel has no answer | The library reports none, except after a move |
+| Another process's resend of an order runs after the session's mass cancel | The session names only its last 256 refused requests, as the protocol says |
 | A posting is not stopped at its import | Rules version 5 had suspended it |
 | The audit: 59 postings cancelled after every close | A cancel-on-disconnect's cancels were sent ahead of its `ACCOUNT_WITHDRAWN` |
 | The audit: 12 postings cancelled before their session's disconnection | A close had cancelled them |

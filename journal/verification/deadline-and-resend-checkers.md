@@ -32,4 +32,4 @@ replacement. A repeat now inherits that test from its first copy.
 ## Unknown outcomes
 
 `ResendChecker` accepted `OUTCOME_UNKNOWN` for any resend. It now demands a cause. The first version knew only refusals and eviction, and failed 6 of 200 seeds: in all six, the history
-with the answer was damaged or archived.
+with the answer was damaged or archived. A later seed failed because 2,673 targets of pending cancels had filled a request table of 1,024, so those count as entries too.

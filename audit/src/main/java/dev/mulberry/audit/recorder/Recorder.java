@@ -226,7 +226,7 @@ public final class Recorder implements AutoCloseable {
         }
     }
 
-    /** Adds two dealers who send many mass cancels for two instruments. One has more sessions than a scope has slots. */
+    /** Adds two dealers who send many mass cancels for two instruments. One has more sessions than the eight senders that a scope always remembers. */
     public void startSenders(Duration duration, boolean usesExpiry) {
         List<Instrument> instruments = listInstruments(0);
         List<Instrument> tradedInstruments = List.of(instruments.getFirst(), instruments.get(2));

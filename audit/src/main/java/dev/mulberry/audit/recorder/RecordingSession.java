@@ -71,7 +71,16 @@ final class RecordingSession implements SessionListener {
     /** The default of the client library. */
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
-    private record RecentRequest(int site, Request request) {}
+    /** A restarted session takes a counter id for a resend only within its request timeout, and otherwise a mass cancel's is refused as reused. */
+    private static final Duration MAX_MASS_CANCEL_RETRY_AGE = Duration.ofSeconds(20);
+
+    private record RecentRequest(int site, Request request, long wallNanos) {
+        boolean mayBeRetriedAt(int currentSite) {
+            return site == currentSite
+                    && (!(request instanceof MassCancel)
+                            || Observation.readWallNanos() - wallNanos < MAX_MASS_CANCEL_RETRY_AGE.toNanos());
+        }
+    }
 
     private final MulberryClient client;
     private final IntFunction<List<InetSocketAddress>> addressesBySite;
@@ -249,7 +258,7 @@ final class RecordingSession implements SessionListener {
     private void sendNewRequests(int requestCount) {
         for (int index = 0; index < requestCount && generating && connected && !restarting; index++) {
             Request request = generator.drawRequest(getSession()::nextRequestId);
-            RecentRequest recent = new RecentRequest(site, request);
+            RecentRequest recent = new RecentRequest(site, request, Observation.readWallNanos());
             if (recentRequests.size() < MAX_RECENT_REQUEST_COUNT) {
                 recentRequests.add(recent);
             } else {
@@ -285,7 +294,7 @@ final class RecordingSession implements SessionListener {
                 readState(recent.request());
             } else if (percent < 15) {
                 readState(recent.request());
-            } else if (percent < 50 && recent.site() == site) {
+            } else if (percent < 50 && recent.mayBeRetriedAt(site)) {
                 sendRequest(recent.request());
             }
         }

@@ -38,6 +38,7 @@ final class MassCancelChecker {
 
     private final Map<Integer, List<Acceptance>> acceptancesByAccount = new HashMap<>();
     private final Set<RequestKey> massCancelRequests = new HashSet<>();
+    private final Set<RequestKey> forgottenRequests = new HashSet<>();
     private final Set<RequestKey> liveRequests = new LinkedHashSet<>();
     private final MassCancelModel model;
     private final CommittedLogs logs;
@@ -64,6 +65,11 @@ final class MassCancelChecker {
                     .computeIfAbsent(massCancel.accountId(), _ -> new ArrayList<>())
                     .add(new Acceptance(view, massCancel.requestId(), instrumentId));
         }
+    }
+
+    /** Records that the session of {@code request} has had too many unknown outcomes since to name it. */
+    void forgetRequest(RequestKey request) {
+        forgottenRequests.add(request);
     }
 
     /** Sees each event once, after the model has applied it at its origin. */
@@ -174,6 +180,7 @@ final class MassCancelChecker {
                                 && (acceptance.instrumentId() == Protocol.ALL_INSTRUMENTS
                                         || acceptance.instrumentId()
                                                 == committed.event().getInstrumentId())
+                                && !forgottenRequests.contains(request)
                                 && model.precedesInSession(request, acceptance.id()));
     }
 

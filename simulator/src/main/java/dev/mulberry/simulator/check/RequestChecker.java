@@ -23,7 +23,7 @@ final class RequestChecker {
         final TrackedRequest<?> tracked;
         final long sentWallNanos;
 
-        /** The number of requests that all clients had sent before this one. */
+        /** The value of {@link #entryCount} when it was sent. */
         final int sendIndex;
 
         final List<CommittedEvent> fills = new ArrayList<>();
@@ -44,6 +44,9 @@ final class RequestChecker {
     private final Map<RequestKey, Execution> executions = new HashMap<>();
     private final CommittedLogs logs;
 
+    /** The requests and the targets of pending cancels so far, each of which can take an entry of a request table. */
+    private int entryCount;
+
     RequestChecker(CommittedLogs logs) {
         this.logs = logs;
     }
@@ -51,7 +54,7 @@ final class RequestChecker {
     void recordRequest(TrackedRequest<?> tracked, long trueWallNanos) {
         executions.putIfAbsent(
                 new RequestKey(tracked.getAccountId(), tracked.getRequest().requestId()),
-                new Execution(tracked, trueWallNanos, executions.size()));
+                new Execution(tracked, trueWallNanos, entryCount++));
     }
 
     /** Checks a rejection that tells the client that the request changed nothing. */
@@ -63,6 +66,9 @@ final class RequestChecker {
 
     void checkCommit(CommittedEvent committed) {
         Event event = committed.event();
+        if (event.getType() == EventType.CANCEL_PENDING) {
+            entryCount++;
+        }
         if (isStart(event)) {
             checkStart(getExecution(event.getAccountId(), event.getRequestId()), committed);
         }
@@ -77,13 +83,13 @@ final class RequestChecker {
                 || (event.hasFlag(Event.FLAG_FIRST) && event.getType() != EventType.ORDER_CANCELLED);
     }
 
-    /** Returns whether {@code request} has started, was sent after {@code minWallNanos}, and is among the last {@code requestCount}. */
+    /** Returns whether {@code request} has started, was sent after {@code minWallNanos}, and is among the last {@code requestCount} entries. */
     boolean hasRecentlyStarted(int accountId, Request request, long minWallNanos, int requestCount) {
         Execution execution = getExecution(accountId, request.requestId());
         return execution.hasStarted
                 && !execution.tracked.mayHaveReachedLostSite()
                 && execution.sentWallNanos > minWallNanos
-                && executions.size() - execution.sendIndex < requestCount;
+                && entryCount - execution.sendIndex < requestCount;
     }
 
     private static void checkStart(Execution execution, CommittedEvent committed) {

@@ -10,6 +10,7 @@ import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.Order;
+import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.client.session.ReportMatcher;
@@ -33,9 +34,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -59,6 +62,10 @@ public final class SessionChecker implements SessionListener {
     private static final Set<ReportType> POSTING_STATE_TYPES =
             EnumSet.of(ReportType.SUSPENDED, ReportType.RESUMED, ReportType.IN_DOUBT);
 
+    /** A mass cancel names only this many of the requests that were refused, but that another process may have sent. */
+    private static final int MAX_NAMED_REFUSAL_COUNT = 256;
+
+    private final NavigableSet<Long> unknownOutcomeIds = new TreeSet<>();
     private final Map<Long, TrackedRequest<?>> requestsById = new LinkedHashMap<>();
     private final List<ResendChecker> resendCheckers = new ArrayList<>();
     private final List<CollisionChecker> collisionCheckers = new ArrayList<>();
@@ -262,6 +269,13 @@ public final class SessionChecker implements SessionListener {
     public void onRejected(Request request, Reason reason, String detail) {
         recorder.recordOccurrence("rejection." + reason, accountId, request, detail);
         getRequest(request.requestId()).markFinal(reason);
+        if (reason == Reason.OUTCOME_UNKNOWN && (request instanceof Post || request instanceof Order)) {
+            unknownOutcomeIds.add(request.requestId());
+            if (unknownOutcomeIds.size() > MAX_NAMED_REFUSAL_COUNT) {
+                checkers.getMassCancelChecker()
+                        .forgetRequest(new RequestKey(accountId, unknownOutcomeIds.removeFirst()));
+            }
+        }
         // A closing session abandons its cancels, and onClosed then checks why it closed.
         boolean mayRefuseCancel = reason == Reason.SITE_RETIRED
                 || Stream.of(Reason.SITE_RETIRED.name(), "has already run", "the session is closed")

@@ -113,7 +113,7 @@ public record SeedRun(
         return replicaCount + (random.nextInt(4) == 0 ? random.nextInt(3) : 0);
     }
 
-    /** Gives a dealer and a trader a second session each, whose request ids are unrelated to those of the first, and sometimes that dealer more than a scope has slots. */
+    /** Gives a dealer and a trader a second session each, whose request ids are unrelated to those of the first, and sometimes that dealer nine more. */
     private static void connectSecondProcesses(Simulation simulation, RandomChoices choices) {
         for (SimulatedClient first : List.copyOf(simulation.getClients().subList(0, 2))) {
             simulation
