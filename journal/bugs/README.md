@@ -243,6 +243,7 @@
 - [The resend of an archived cancel was retried for ever](requests/archived-cancel-answer.md)
 - [An archived order looked like one that never ran](requests/archived-request-status.md)
 - [Two processes generated the same request id](requests/colliding-request-ids.md)
+- [Five gaps in sender tags and resends](requests/gaps-in-sender-tags.md)
 - [Legal id sequences locked each other out](requests/id-sequences-locked-out.md)
 - [An amend that was lost with its site was never answered](requests/lost-amend-is-never-answered.md)
 - [The resend of a filled order was reported as rejected](requests/rejected-resend.md)

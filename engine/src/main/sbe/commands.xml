@@ -103,6 +103,7 @@
     <field name="afterReconnection" id="6" type="flag" sinceVersion="4" description="It may repeat a mass cancel of rules version 3"/>
     <field name="ageMillis" id="7" type="int64" sinceVersion="4" description="If positive, the time since a site accepted it. -2 if it is certainly no resend. Rules version 6 reads only which of these it is"/>
     <field name="senderId" id="8" type="int64" sinceVersion="6" description="If positive, it supersedes the lower mass cancels of this sender and scope"/>
+    <field name="generated" id="9" type="flag" sinceVersion="6" description="The sender generated requestId, so another sender's copy is another mass cancel"/>
   </sbe:message>
 
   <!-- Consecutive events of one origin log. -->

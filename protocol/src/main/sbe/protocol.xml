@@ -325,6 +325,8 @@
            description="Only the sign counts: 0 for a first copy, -1 if an unanswered copy may have run, 1 if a copy was accepted"/>
     <field name="senderId" id="4" type="senderId" sinceVersion="5"
            description="Not 0 only if requestId exceeds that of the sender's earlier mass cancels, which this one supersedes"/>
+    <field name="generated" id="5" type="BooleanType" sinceVersion="5"
+           description="The sender generated requestId, and is the first to send it. It is refused if another sender has used that id"/>
   </sbe:message>
 
   <!--

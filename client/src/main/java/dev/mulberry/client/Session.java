@@ -105,6 +105,8 @@ public final class Session implements AutoCloseable {
         driver.enqueueTask(() -> {
             if (tracker.trackRequest(handle)) {
                 driver.getCore().resendRequest(request);
+            } else {
+                driver.getCore().markAsResend(request);
             }
         });
         return handle;
@@ -248,17 +250,27 @@ public final class Session implements AutoCloseable {
      * if the target's reports may be archived.
      */
     public CompletableFuture<Resolution> cancelAndResolve(Cancel cancel) {
-        return submit(cancel).getOutcome().thenCompose(outcome -> {
-            if (outcome.isRejected()) {
-                throw new MulberryException(
-                        Reason.OUTCOME_UNKNOWN,
-                        "the cancel was rejected with " + outcome.reason() + " " + outcome.detail());
-            }
-            Report cancelled = outcome.reports().get(outcome.reports().size() - 1);
-            RequestIds ids = tracker.getRequestIds();
-            return new TargetResolver(cancel, cancelled, ids::hasGenerated, ids.getPostingSites(), this::sendQuery)
-                    .resolveTarget();
-        });
+        return submit(cancel)
+                .getOutcome()
+                .thenComposeAsync(
+                        outcome -> {
+                            if (outcome.isRejected()) {
+                                throw new MulberryException(
+                                        Reason.OUTCOME_UNKNOWN,
+                                        "the cancel was rejected with " + outcome.reason() + " " + outcome.detail());
+                            }
+                            Report cancelled =
+                                    outcome.reports().get(outcome.reports().size() - 1);
+                            RequestIds ids = tracker.getRequestIds();
+                            return new TargetResolver(
+                                            cancel,
+                                            cancelled,
+                                            ids::hasGenerated,
+                                            ids.getPostingSites(),
+                                            this::sendQuery)
+                                    .resolveTarget(driver.getCore().findUnansweredTag(cancel.targetRequestId()));
+                        },
+                        driver::enqueueTask);
     }
 
     public CompletableFuture<HistoryPage> getHistory(HistoryQuery query) {

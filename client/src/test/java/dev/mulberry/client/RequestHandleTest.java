@@ -116,6 +116,20 @@ class RequestHandleTest extends ClientFixture {
         assertThatThrownBy(() -> awaitOutcome(session.resend(ORDER))).hasMessageContaining("OUTCOME_UNKNOWN");
     }
 
+    @Test
+    void aDeclaredResendOfAnUnansweredRequestMakesItsRefusalUnknown() throws Exception {
+        Session session = connect(SessionListener.NONE, (order, writer) -> {
+            if (order.requestId() == 2) {
+                writeRejection(writer, 1, Reason.ACCOUNT_DISABLED);
+            }
+        });
+        session.submit(ORDER);
+        RequestHandle resend = session.resend(ORDER);
+        session.send(Order.buy(2, BOND, 100, 15));
+
+        assertThatThrownBy(() -> awaitOutcome(resend)).hasMessageContaining("OUTCOME_UNKNOWN");
+    }
+
     @ParameterizedTest
     @CsvSource({"TRUE,true", "FALSE,false"})
     void theOutcomeOfAMassCancelTellsWhetherItWasARepeat(BooleanType repeated, boolean expected) throws Exception {

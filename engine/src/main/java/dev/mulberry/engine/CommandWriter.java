@@ -217,7 +217,13 @@ public final class CommandWriter {
                 .afterReconnection(encodeFlag(afterReconnection))
                 .ageMillis(ageMillis)
                 .senderId(senderId)
+                .generated(encodeFlag(false))
                 .limit();
+    }
+
+    /** Marks the mass cancel that was just written as one whose sender generated its id. */
+    public void markMassCancelAsGenerated() {
+        massCancelEncoder.generated(encodeFlag(true));
     }
 
     /** Writes the part of the mass cancel {@code massCancelId} that ends one request, which may still be in flight. */

@@ -178,7 +178,8 @@ final class MassCancelSender {
                 .requestId(massCancel.getId())
                 .instrumentId(instrument == null ? Protocol.ALL_INSTRUMENTS : instrument.id())
                 .ageMillis(ageMillis)
-                .senderId(copies.senderId));
+                .senderId(copies.senderId)
+                .generated(Protocol.encodeBoolean(massCancel.idSource == IdSource.GENERATED)));
     }
 
     private long chooseAgeMillis(PendingRequest massCancel) {

@@ -86,6 +86,13 @@ final class PendingRequests {
         return tags.getSenderTag();
     }
 
+    /** Returns the tag with which this session sent {@code requestId}, if it has had no report with that tag. */
+    int findUnansweredTag(long requestId) {
+        return isAwaitingFirstReport(requestId) || tags.isUnanswered(requestId)
+                ? tags.getSenderTag()
+                : Protocol.NO_SENDER_TAG;
+    }
+
     boolean isEmpty() {
         return table.isEmpty();
     }
@@ -127,6 +134,9 @@ final class PendingRequests {
      * @param isResend whether the application states that it may have sent the request before
      */
     void addRequest(Request request, long ageNanos, boolean isResend, @Nullable FrameWriter writer, long nowNanos) {
+        if (isResend) {
+            markAsResend(request);
+        }
         PendingRequest existing = table.findRequest(request.requestId());
         if (!admitRequest(request, existing, isResend, nowNanos)) {
             return;
@@ -147,6 +157,15 @@ final class PendingRequests {
             massCancels.addResentRequest(pending);
         }
         startRequest(pending, writer);
+    }
+
+    /** Records that any process may have sent {@code request}, if this session has yet to report its end. */
+    void markAsResend(Request request) {
+        PendingRequest pending = table.findRequest(request.requestId());
+        if (pending != null && pending.request.equals(request)) {
+            pending.mayHaveRun = true;
+        }
+        refusals.markAsResend(request);
     }
 
     /** Sends copies of those {@code cancels} that the session of {@code source}, at another site, has yet to end. */
@@ -259,7 +278,7 @@ final class PendingRequests {
         removeAnsweredRequest(requestId);
         massCancels.onAccepted(pending);
         if (!pending.acceptanceReported) {
-            // Only this request's own copies can have made a generated id known.
+            // The shard refuses a generated id that another sender has made known.
             listener.onMassCancelAccepted(pending.request, repeated && pending.idSource != IdSource.GENERATED);
         }
     }
@@ -272,8 +291,7 @@ final class PendingRequests {
         }
         pending.copyState = CopyState.UNSENT;
         boolean isIdReused = reason == Reason.REQUEST_ID_REUSED;
-        if (RefusalReporter.appliesToEveryCopy(reason, earlierCopy)
-                || (isIdReused && pending.isAwaitingFirstReport())) {
+        if (RefusalReporter.appliesToEveryCopy(reason, earlierCopy) || (isIdReused && pending.isUniqueToSender())) {
             pending.mayHaveRun = false;
         }
         pending.mayHaveRun |= reason == Reason.OUTCOME_UNKNOWN || reason == Reason.HISTORY_EXPIRED;
@@ -369,7 +387,6 @@ final class PendingRequests {
         }
         if (existing != null && existing.repeatedAnswer == null) {
             existing.acceptanceReported = false;
-            existing.mayHaveRun |= isResend;
             return false;
         }
         if (openRequest == null && !table.hasRoomFor(request)) {
@@ -508,7 +525,7 @@ final class PendingRequests {
             pending.mayHaveRun = true;
             uncertainRequests.addRequest(pending.request);
         }
-        if (pending.mayHaveRun || reason == Reason.REQUEST_ID_REUSED) {
+        if (pending.mayBeResend() || pending.idSource == IdSource.CHOSEN || reason == Reason.REQUEST_ID_REUSED) {
             tags.onAbandoned(pending);
         }
         table.removeRequest(pending.getId());

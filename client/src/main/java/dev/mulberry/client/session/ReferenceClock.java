@@ -2,47 +2,61 @@ package dev.mulberry.client.session;
 
 import dev.mulberry.protocol.Protocol;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Estimates the venue's reference time from logons and heartbeat echoes, as an offset from the session's monotonic
  * clock. One thread records samples, and any thread may read.
  */
 public final class ReferenceClock {
-    private static final long UNKNOWN_OFFSET = Long.MIN_VALUE;
+    /** The offset of reference time lies between these. They differ by the shortest round trip that was sampled. */
+    private record OffsetBounds(long minNanos, long maxNanos) {}
 
     /** The largest error of a node's wall clock. A client's wall clock is allowed as much. */
     private static final long MAX_WALL_ERROR_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
 
-    private volatile long offsetNanos = UNKNOWN_OFFSET;
+    private volatile @Nullable OffsetBounds bounds;
 
     /**
      * Records that a node read {@code referenceTimestamp} between {@code sentNanos} and {@code receivedNanos}. The
      * estimate moves only as far as those bounds require, so a delayed answer does not make it worse.
      */
     public void recordSample(long referenceTimestamp, long sentNanos, long receivedNanos) {
-        if (referenceTimestamp != Protocol.NO_TIMESTAMP) {
-            offsetNanos =
-                    Math.min(Math.max(offsetNanos, referenceTimestamp - receivedNanos), referenceTimestamp - sentNanos);
+        if (referenceTimestamp == Protocol.NO_TIMESTAMP) {
+            return;
         }
+        long minNanos = referenceTimestamp - receivedNanos;
+        long maxNanos = referenceTimestamp - sentNanos;
+        OffsetBounds previous = bounds;
+        bounds = previous == null
+                ? new OffsetBounds(minNanos, maxNanos)
+                : new OffsetBounds(
+                        clampValue(previous.minNanos(), minNanos, maxNanos),
+                        clampValue(previous.maxNanos(), minNanos, maxNanos));
     }
 
-    /** Returns reference time at {@code monotonicNanos}, or {@link Protocol#NO_TIMESTAMP} before the first sample. */
+    /** Returns the earliest reference time at {@code monotonicNanos}, or {@link Protocol#NO_TIMESTAMP} without a sample. */
     public long getTimestampAt(long monotonicNanos) {
-        long offset = offsetNanos;
-        return offset == UNKNOWN_OFFSET ? Protocol.NO_TIMESTAMP : monotonicNanos + offset;
+        OffsetBounds current = bounds;
+        return current == null ? Protocol.NO_TIMESTAMP : monotonicNanos + current.minNanos();
     }
 
     /**
-     * Returns the time nearest to {@code wallMicros} that is within 500 ms of reference time. A correct wall clock is
+     * Returns the time nearest to {@code wallMicros} that may be within 500 ms of reference time. A correct wall clock is
      * kept, because it orders the processes of one host exactly.
      */
     public long correctWallMicros(long wallMicros, long monotonicNanos) {
-        long timestamp = getTimestampAt(monotonicNanos);
-        if (timestamp == Protocol.NO_TIMESTAMP) {
+        OffsetBounds current = bounds;
+        if (current == null) {
             return wallMicros;
         }
-        long referenceMicros = TimeUnit.NANOSECONDS.toMicros(timestamp);
-        return Math.min(
-                Math.max(wallMicros, referenceMicros - MAX_WALL_ERROR_MICROS), referenceMicros + MAX_WALL_ERROR_MICROS);
+        return clampValue(
+                wallMicros,
+                TimeUnit.NANOSECONDS.toMicros(monotonicNanos + current.minNanos()) - MAX_WALL_ERROR_MICROS,
+                TimeUnit.NANOSECONDS.toMicros(monotonicNanos + current.maxNanos()) + MAX_WALL_ERROR_MICROS);
+    }
+
+    private static long clampValue(long value, long minValue, long maxValue) {
+        return Math.min(Math.max(value, minValue), maxValue);
     }
 }

@@ -4,6 +4,7 @@ import dev.mulberry.client.model.Request;
 import dev.mulberry.client.session.PendingRequest.IdSource;
 import dev.mulberry.protocol.EarlierCopy;
 import dev.mulberry.protocol.Reason;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** Reports a request that ended without a report: as rejected if no copy can have run, and otherwise as unknown. */
@@ -12,6 +13,9 @@ final class RefusalReporter {
     private final RefusalVerifier verifier;
     private final UncertainRequests uncertainRequests;
     private final SessionListener listener;
+
+    /** The refusals under verification that the application has since declared as resends. */
+    private final LongHashSet resentIds = new LongHashSet();
 
     RefusalReporter(
             ResendDetector resendDetector,
@@ -49,6 +53,13 @@ final class RefusalReporter {
         return verifier.findRequest(requestId);
     }
 
+    /** Makes the refusal of {@code request} unknown, if it is being verified. */
+    void markAsResend(Request request) {
+        if (request.equals(verifier.findRequest(request.requestId()))) {
+            resentIds.add(request.requestId());
+        }
+    }
+
     /** Ends the verifications that have timed out, and returns the next deadline. */
     long poll(long nowNanos) {
         return verifier.poll(nowNanos);
@@ -84,7 +95,7 @@ final class RefusalReporter {
     private void verifyRefusal(
             Request request, IdSource idSource, Reason reason, EarlierCopy earlierCopy, String detail) {
         RefusalVerifier.Callback callback = mayHaveRun -> {
-            if (mayHaveRun) {
+            if (resentIds.remove(request.requestId()) || mayHaveRun) {
                 reportUnknownOutcome(request, reason, detail);
             } else {
                 listener.onRejected(request, reason, detail);

@@ -53,6 +53,10 @@ final class SenderTags {
         }
     }
 
+    boolean isUnanswered(long requestId) {
+        return unansweredIds.containsId(requestId);
+    }
+
     /** Call after {@link #classifyReport}, for each report that the stream delivers. */
     void onStreamedReport(ExecutionReportDecoder report) {
         if (report.reportType() == ReportType.AMEND_PENDING && hasForeignTag(report)) {

@@ -157,6 +157,11 @@ public final class SessionCore {
         return requests.getSenderTag();
     }
 
+    /** Returns that tag if this session sent {@code requestId} with it and got no answer of its own, and otherwise 0. */
+    public int findUnansweredTag(long requestId) {
+        return requests.findUnansweredTag(requestId);
+    }
+
     /** Sends {@code request} now or after the next logon. Its answer goes to the listener. */
     public void sendRequest(Request request) {
         sendRequest(request, /* ageNanos= */ 0);
@@ -173,6 +178,11 @@ public final class SessionCore {
     /** Sends {@code request}, of which the application may have sent an earlier copy from any process. */
     public void resendRequest(Request request) {
         submitRequest(request, /* ageNanos= */ 0, /* isResend= */ true);
+    }
+
+    /** Like {@link #resendRequest}, without another copy, for a request that this session has not finished. */
+    public void markAsResend(Request request) {
+        requests.markAsResend(request);
     }
 
     private void submitRequest(Request request, long ageNanos, boolean isResend) {

@@ -3,10 +3,14 @@ package dev.mulberry.client.session;
 import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Resolution;
+import dev.mulberry.protocol.ExecutionReportDecoder;
+import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +35,9 @@ public final class TargetResolver {
     private static final Set<ReportType> DEALER_REPORT_TYPES =
             Set.of(ReportType.POSTED, ReportType.AMEND_PENDING, ReportType.AMENDED);
 
+    /** The nonzero tags of the target's first reports. */
+    private final Map<Integer, Integer> tagsByOrigin = new HashMap<>();
+
     private final Cancel cancel;
     private final Report cancelled;
     private final LongPredicate generatedIds;
@@ -54,12 +61,33 @@ public final class TargetResolver {
         this.querySender = querySender;
     }
 
-    public CompletableFuture<Resolution> resolveTarget() {
+    /** @param senderTag the tag with which this session sent the target, or 0 if it did not, or knows that it ran */
+    public CompletableFuture<Resolution> resolveTarget(int senderTag) {
         long targetId = cancel.targetRequestId();
         boolean isBounded = cancelled.reason() == Reason.UNKNOWN_TARGET
                 || (generatedIds.test(targetId) && !postingSites.mayHaveSentToTwoSites(targetId));
         int firstPeriodIndex = isBounded ? 0 : SEARCH_PERIODS.size();
-        return searchPeriod(firstPeriodIndex).thenApply(reports -> Resolution.of(cancelled, reports));
+        return searchPeriod(firstPeriodIndex).thenApply(reports -> {
+            Resolution resolution = Resolution.of(cancelled, reports);
+            return ranOnlyForOtherSenders(resolution, senderTag) ? new Resolution(List.of()) : resolution;
+        });
+    }
+
+    /** Returns whether another process generated the same id, and each start of the target has its tag. */
+    private boolean ranOnlyForOtherSenders(Resolution resolution, int senderTag) {
+        return senderTag != Protocol.NO_SENDER_TAG
+                && !tagsByOrigin.isEmpty()
+                && !tagsByOrigin.containsValue(senderTag)
+                && resolution.reports().stream()
+                        .filter(this::startsTarget)
+                        .allMatch(start ->
+                                tagsByOrigin.containsKey(start.eventId().origin()));
+    }
+
+    private void recordTag(ExecutionReportDecoder report) {
+        if (report.requestId() == cancel.targetRequestId() && report.senderTag() != Protocol.NO_SENDER_TAG) {
+            tagsByOrigin.put((int) report.origin(), report.senderTag());
+        }
     }
 
     private CompletableFuture<List<Report>> searchPeriod(int periodIndex) {
@@ -82,7 +110,8 @@ public final class TargetResolver {
     }
 
     private CompletableFuture<List<Report>> readReports(long minTimestamp) {
-        return querySender.apply(new RequestStatusQuery(cancel.instrument(), cancel.targetRequestId(), minTimestamp));
+        return querySender.apply(
+                new RequestStatusQuery(cancel.instrument(), cancel.targetRequestId(), minTimestamp, this::recordTag));
     }
 
     /** Returns the timestamp at which the id was generated at the earliest. Another process may have resent it since. */

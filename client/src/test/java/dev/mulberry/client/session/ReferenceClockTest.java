@@ -28,6 +28,17 @@ class ReferenceClockTest {
     }
 
     @Test
+    void aLogonThatIsReadLateCorrectsOnlyAWallClockOutsideItsBounds() {
+        long readNanos = 30 * SECOND_NANOS;
+        long wallMicros = (START_TIMESTAMP + readNanos) / 1000;
+        clock.recordSample(START_TIMESTAMP, 0, readNanos);
+
+        assertThat(clock.correctWallMicros(wallMicros, readNanos)).isEqualTo(wallMicros);
+        assertThat(clock.correctWallMicros(wallMicros + 60_000_000, readNanos)).isEqualTo(wallMicros + 500_000);
+        assertThat(clock.correctWallMicros(0, readNanos)).isEqualTo(START_TIMESTAMP / 1000 - 500_000);
+    }
+
+    @Test
     void theEstimateFollowsAStepInEitherDirection() {
         clock.recordSample(START_TIMESTAMP, 0, 0);
         clock.recordSample(START_TIMESTAMP + SECOND_NANOS, 100, 110);

@@ -3,6 +3,7 @@ package dev.mulberry.client.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.model.Amend;
+import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.protocol.ExecutionReportEncoder;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
@@ -111,6 +112,29 @@ class SenderTagTest extends SessionFixture {
         repeatQueuedReport(FOREIGN_TAG);
 
         assertEvents("OUTCOME_UNKNOWN 1", "REQUEST_ID_REUSED 1");
+    }
+
+    @Test
+    void theTagOutlastsARefusedResend() {
+        site.getActive().sendStreamPosition(1);
+        sendOrder(1);
+        advanceMillis(2_200);
+        sendOrder(1);
+        site.getActive().sendRejection(1, Reason.OVERLOADED);
+        advanceMillis(1);
+        sendOrder(1);
+        repeatQueuedReport(FOREIGN_TAG);
+
+        assertEvents("OUTCOME_UNKNOWN 1", "OUTCOME_UNKNOWN 1", "REQUEST_ID_REUSED 1");
+    }
+
+    @Test
+    void aGeneratedMassCancelIdOfAnotherProcessIsADefiniteRejectionAfterAFailover() {
+        sendRequest(MassCancel.ofAllInstruments(1));
+        killActiveNode();
+        site.getActive().sendRejection(1, Reason.REQUEST_ID_REUSED);
+
+        assertEvents("REQUEST_ID_REUSED 1");
     }
 
     @Test

@@ -6,6 +6,7 @@ import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.Cursor;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Report;
+import dev.mulberry.protocol.BooleanType;
 import dev.mulberry.protocol.ExecutionReportDecoder;
 import dev.mulberry.protocol.ExecutionReportEncoder;
 import dev.mulberry.protocol.FrameReader;
@@ -13,6 +14,7 @@ import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
+import dev.mulberry.protocol.RequestStatusEncoder;
 import dev.mulberry.protocol.RequestStatusQueryDecoder;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -23,6 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An application has sent one id to two sites, ten seconds apart, and each has filled 10. */
@@ -33,7 +36,9 @@ class TargetResolverTest extends SessionFixture {
     private final List<Report> history = new ArrayList<>();
     private final PostingSites postingSites = new PostingSites();
     private final Set<Long> generatedIds = new HashSet<>();
+    private final FrameWriter encodedHistory = new FrameWriter();
     private long minSearchedTimestamp = Long.MAX_VALUE;
+    private int senderTag = Protocol.NO_SENDER_TAG;
 
     @ParameterizedTest
     @ValueSource(longs = {7, START_MICROS})
@@ -80,6 +85,19 @@ class TargetResolverTest extends SessionFixture {
         assertThat(resolveFilledQuantity(requestId)).isEqualTo(20);
     }
 
+    @ParameterizedTest
+    @CsvSource({"77,77,10", "77,0,10", "0,88,10", "77,88,0"})
+    void anOrderHasNoFillsOfAnotherProcessThatGeneratedItsId(int ownTag, int loggedTag, long expectedQuantity) {
+        senderTag = ownTag;
+        addReport(
+                0,
+                START_MICROS,
+                ReportType.FILL,
+                report -> report.filledQuantity(10).senderTag(loggedTag));
+
+        assertThat(resolveFilledQuantity(START_MICROS)).isEqualTo(expectedQuantity);
+    }
+
     private void addPostings(long requestId) {
         for (int second : RUN_SECONDS) {
             addReport(second, requestId, ReportType.POSTED, report -> {});
@@ -101,7 +119,7 @@ class TargetResolverTest extends SessionFixture {
                         generatedIds::contains,
                         postingSites,
                         this::answerQuery)
-                .resolveTarget()
+                .resolveTarget(senderTag)
                 .join()
                 .getFilledQuantity();
     }
@@ -112,17 +130,33 @@ class TargetResolverTest extends SessionFixture {
         new FrameReader().read(writer.getBuffer(), 0, writer.getLength(), frame -> {
             long minTimestamp = frame.decode(new RequestStatusQueryDecoder()).minTimestamp();
             minSearchedTimestamp = Math.min(minSearchedTimestamp, minTimestamp);
-            query.getResult()
-                    .complete(history.stream()
-                            .filter(report -> report.timestamp() >= minTimestamp)
-                            .toList());
+            sendStatus((RequestStatusQuery) query, minTimestamp);
         });
         return query.getResult();
     }
 
-    private void addReport(int second, long requestId, ReportType type, Consumer<ExecutionReportEncoder> changes) {
+    private void sendStatus(RequestStatusQuery query, long minTimestamp) {
+        int frameBytes = encodedHistory.getLength() / history.size();
+        int offset = frameBytes
+                * (int) history.stream()
+                        .filter(report -> report.timestamp() < minTimestamp)
+                        .count();
         FrameWriter writer = new FrameWriter();
-        ExecutionReportEncoder report = writer.beginFrame(new ExecutionReportEncoder())
+        writer.endFrame(writer.beginFrame(new RequestStatusEncoder())
+                .last(BooleanType.TRUE)
+                .putReports(encodedHistory.getBuffer(), offset, encodedHistory.getLength() - offset));
+        new FrameReader()
+                .read(
+                        writer.getBuffer(),
+                        0,
+                        writer.getLength(),
+                        frame -> query.onAnswer(frame, ResumeToken.PRESENT.createCursors()));
+    }
+
+    private void addReport(int second, long requestId, ReportType type, Consumer<ExecutionReportEncoder> changes) {
+        int offset = encodedHistory.getLength();
+        ExecutionReportEncoder report = encodedHistory
+                .beginFrame(new ExecutionReportEncoder())
                 .position(history.size() + 1L)
                 .timestamp(TimeUnit.MICROSECONDS.toNanos(START_MICROS) + TimeUnit.SECONDS.toNanos(second))
                 .requestId(requestId)
@@ -130,12 +164,12 @@ class TargetResolverTest extends SessionFixture {
                 .quantity(10)
                 .filledQuantity(Protocol.UNKNOWN_QUANTITY);
         changes.accept(report);
-        writer.endFrame(report);
+        encodedHistory.endFrame(report);
         new FrameReader()
                 .read(
-                        writer.getBuffer(),
-                        0,
-                        writer.getLength(),
+                        encodedHistory.getBuffer(),
+                        offset,
+                        encodedHistory.getLength() - offset,
                         frame -> history.add(Report.copyOf(frame.decode(new ExecutionReportDecoder()))));
     }
 }

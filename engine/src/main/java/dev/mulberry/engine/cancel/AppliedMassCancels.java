@@ -82,6 +82,12 @@ public final class AppliedMassCancels implements Withdrawals.ScopeAttachment {
         return slots.findById(scope, requestId) != NO_ROW;
     }
 
+    /** Returns the sender in the slot of {@code requestId}, or {@link #NO_SENDER}. */
+    long findSenderId(int scope, long requestId) {
+        int slot = slots.findById(scope, requestId);
+        return slot == NO_ROW ? NO_SENDER : slots.getSenderId(slot);
+    }
+
     /** Returns the request id in the slot of {@code senderId}, or {@link #NO_MASS_CANCEL}. */
     long findLatestId(int scope, long senderId) {
         int slot = slots.findBySender(scope, senderId);

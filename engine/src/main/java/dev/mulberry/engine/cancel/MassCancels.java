@@ -85,6 +85,12 @@ public final class MassCancels {
         }
     }
 
+    /** Returns whether the id of {@code copy} has a slot with another sender. */
+    public boolean hasIdOfOtherSender(Request copy) {
+        long senderId = applied.findSenderId(scopes.findScope(copy.accountId, copy.instrumentId), copy.requestId);
+        return senderId != NO_SENDER && senderId != copy.senderId;
+    }
+
     /** Returns whether {@link #applyEarlyCopy} would have an effect. An id that may be evicted waits for its event. */
     public boolean needsEarlyCopy(Request copy) {
         return Request.isValidId(copy.accountId)

@@ -162,11 +162,15 @@ public final class RequestIntake {
                 command.instrumentId(),
                 hasAllFields ? command.targetRequestId() : 0);
         request.ageMillis = hasAllFields ? Math.max(0, command.ageMillis()) : 0;
-        request.senderId = length >= MassCancelCommandDecoder.BLOCK_LENGTH ? Math.max(0, command.senderId()) : 0;
+        request.senderId =
+                length >= MassCancelCommandDecoder.generatedEncodingOffset() ? Math.max(0, command.senderId()) : 0;
         if (!validateMassCancel()) {
             return;
         }
-        if (request.targetRequestId == 0) {
+        boolean isGenerated = length >= MassCancelCommandDecoder.BLOCK_LENGTH && command.generated() != 0;
+        if (isGenerated && lifecycle.getMassCancels().hasIdOfOtherSender(request)) {
+            refuseRequest(Reason.REQUEST_ID_REUSED);
+        } else if (request.targetRequestId == 0) {
             runMassCancel(hasAllFields && command.afterReconnection() != 0, hasAllFields ? command.ageMillis() : 0);
         } else if (command.atAllSites() == CommandWriter.REFUSED_WITHDRAWAL) {
             refuseWithdrawal();

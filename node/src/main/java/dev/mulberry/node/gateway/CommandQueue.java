@@ -41,9 +41,10 @@ final class CommandQueue {
     private static final Rejection REPEAT_REFUSED = new Rejection(
             Reason.OUTCOME_UNKNOWN,
             "an earlier leader may have run the cancel, and the disk of this one is nearly full");
-    private static final Rejection MASS_CANCEL_EVICTED = new Rejection(
+    private static final Rejection MASS_CANCEL_ID_REFUSED = new Rejection(
             Reason.REQUEST_ID_REUSED,
-            "requestId is older than the mass cancels that the shard remembers, and may have been used; send a new id");
+            "requestId is that of another process's mass cancel, or older than those that the shard remembers;"
+                    + " send a new id");
     private static final Rejection MASS_CANCEL_ID_REUSED = new Rejection(
             Reason.REQUEST_ID_REUSED,
             "requestId is that of an earlier mass cancel, so this one ended nothing; send a new id");
@@ -184,7 +185,7 @@ final class CommandQueue {
                     && command.retransmitted;
             Rejection rejection = accountAtLimit ? ACCOUNT_AT_LIMIT : SHARD_REJECTIONS.get(reason);
             if (reason == Reason.REQUEST_ID_REUSED && command.massCancel != null) {
-                rejection = MASS_CANCEL_EVICTED;
+                rejection = MASS_CANCEL_ID_REFUSED;
             } else if (reason == Reason.NONE && command.ruleRejection != null) {
                 rejection = command.ruleRejection;
             }

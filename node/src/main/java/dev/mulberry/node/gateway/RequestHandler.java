@@ -200,6 +200,9 @@ final class RequestHandler {
                 /* afterReconnection= */ false,
                 ageMillis == 0 ? CommandWriter.AGE_OF_FIRST_COPY : Math.max(0, ageMillis),
                 massCancel.senderId());
+        if (massCancel.generated() == BooleanType.TRUE) {
+            commands.markMassCancelAsGenerated();
+        }
         context.spendRows((long) SessionInput.ROWS_PER_MESSAGE * shardCount);
         for (int shardId = 0; shardId < shardCount; shardId++) {
             PendingCommand command = createCommand(session, requestId, instrumentId, length, true);

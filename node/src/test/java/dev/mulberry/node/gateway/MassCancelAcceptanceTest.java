@@ -139,6 +139,24 @@ class MassCancelAcceptanceTest extends VenueFixture {
         assertThat(listRepeatedFlags(sender)).containsExactly(BooleanType.FALSE);
     }
 
+    @ParameterizedTest
+    @CsvSource({"77,TRUE,true", "88,FALSE,true", "88,TRUE,false"})
+    void resendIsRefusedIfItsSenderGeneratedAnIdThatAnotherHasUsed(
+            long senderId, BooleanType generated, boolean isAccepted) {
+        sendWithSenderId(sender, 2);
+        dealer.sendMessage(
+                new MassCancelEncoder(),
+                request -> request.requestId(2)
+                        .instrumentId(-1)
+                        .ageMillis(-1)
+                        .senderId(senderId)
+                        .generated(generated));
+        venue.runMillis(100);
+
+        assertThat(hasAcceptance(dealer)).isEqualTo(isAccepted);
+        assertThat(dealer.reasons).isEqualTo(isAccepted ? List.of() : List.of(Reason.REQUEST_ID_REUSED));
+    }
+
     @Test
     void lowerIdOfTheSameSenderEndsNothing() {
         sendWithSenderId(sender, 3);

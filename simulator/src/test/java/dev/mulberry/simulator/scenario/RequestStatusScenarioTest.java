@@ -151,7 +151,7 @@ class RequestStatusScenarioTest extends Scenario {
                         _ -> true,
                         new PostingSites(),
                         dealer::sendQuery)
-                .resolveTarget());
+                .resolveTarget(/* senderTag= */ 0));
         assertThat(resolution.hasRun()).isTrue();
         assertThat(resolution.getFilledQuantity()).isEqualTo(expectedQuantity);
         return scheduler.getNowNanos() - startNanos;
