@@ -27,3 +27,5 @@ The simulator and the audit excused this: both allowed any wrong end in a scope 
 A shard now keeps its latest 32,768 slots, as many as its ids, and beyond those the last eight of each scope. A slot takes 72 bytes without its
 indexes, and a session still takes one per scope. A cursor per scope and site keeps the check of an imported posting at constant amortized cost.
 A scan sends ahead the last 64 slots of a scope, which bounds its message. Both checkers have lost their excuse for a ninth sender.
+
+The same trace still ends the posting after 40,000 mass cancels without a sender in one partition, which is beyond the shard's bound. With a sender it stays.

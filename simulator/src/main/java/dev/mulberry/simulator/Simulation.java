@@ -295,8 +295,14 @@ public final class Simulation {
         return connectAccount(account, siteName, UnaryOperator.identity());
     }
 
-    /** Like the other overload, with {@code optionsChange} applied to the default options. */
-    public SimulatedClient connectAccount(
+    /** Like {@link #connectAccount}. A site withdraws the account once it has had no such session for {@code timeout}. */
+    public SimulatedClient connectWithCancelOnDisconnect(Account account, String siteName, Duration timeout) {
+        SimulatedClient client = connectAccount(account, siteName, options -> options.withCancelOnDisconnect(timeout));
+        checkers.recordCancelOnDisconnect(account.id(), () -> NodeId.parseSiteName(client.getSiteName()));
+        return client;
+    }
+
+    private SimulatedClient connectAccount(
             Account account, String siteName, UnaryOperator<SessionOptions> optionsChange) {
         SimulatedClient client = new SimulatedClient(
                 cluster,

@@ -25,6 +25,7 @@ import dev.mulberry.simulator.runtime.Scheduler;
 import dev.mulberry.simulator.runtime.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -45,6 +46,7 @@ public final class Checkers {
     private final DeadlineChecker deadlineChecker = new DeadlineChecker();
     private final MassCancelModel massCancelModel;
     private final MassCancelChecker massCancelChecker;
+    private final DisconnectChecker disconnectChecker;
     private final OperatorCommands operatorCommands;
     private final OperatorChangeChecker operatorChangeChecker;
     private final List<SessionChecker> sessionCheckers = new ArrayList<>();
@@ -61,7 +63,8 @@ public final class Checkers {
                 MIN_RETAINED_MASS_CANCEL_COUNT, computeRetainedRequestCount() / RETAINED_REQUESTS_PER_MASS_CANCEL));
         massCancelChecker = new MassCancelChecker(massCancelModel, logs);
         operatorCommands = new OperatorCommands(scheduler, () -> nodes.get());
-        operatorChangeChecker = new OperatorChangeChecker(operatorCommands, massCancelModel, logs);
+        disconnectChecker = new DisconnectChecker(massCancelModel, logs, this::mayBeDisabled);
+        operatorChangeChecker = new OperatorChangeChecker(operatorCommands, massCancelModel, disconnectChecker, logs);
     }
 
     /** The cluster is created after its checkers. */
@@ -87,6 +90,11 @@ public final class Checkers {
         return checker;
     }
 
+    /** Records a session with cancel-on-disconnect, whose current site is {@code siteSupplier}'s. */
+    public void recordCancelOnDisconnect(int accountId, IntSupplier siteSupplier) {
+        disconnectChecker.recordSession(accountId, siteSupplier);
+    }
+
     /** Records that new, empty nodes take the place of a lost site. */
     public void recordSiteReplacement(int site) {
         logs.recordSiteReplacement(site);
@@ -110,6 +118,10 @@ public final class Checkers {
 
     MassCancelChecker getMassCancelChecker() {
         return massCancelChecker;
+    }
+
+    DisconnectChecker getDisconnectChecker() {
+        return disconnectChecker;
     }
 
     DeadlineChecker getDeadlineChecker() {
@@ -148,6 +160,10 @@ public final class Checkers {
         }
     }
 
+    private boolean mayBeDisabled(int accountId) {
+        return operatorCommands.getChanges().stream().anyMatch(command -> command.scope.accountId() == accountId);
+    }
+
     private int computeRetainedRequestCount() {
         int productionCount = EngineSettings.createDefault(0, 1).maxRetainedRequests();
         return Integer.highestOneBit(settings.nodeSettings().scaleSize(productionCount, 128));
@@ -175,6 +191,7 @@ public final class Checkers {
             if (massCancelModel.recordApplication(getViewKey(), committed) && event.getType() == EventType.POSTED) {
                 postingsImportedInEntry.add(committed);
             }
+            disconnectChecker.recordApplication(getViewKey(), committed);
             stoppedPostingChecker.recordApplication(getViewKey(), event, engine);
             operatorChangeChecker.checkApplication(getViewKey(), committed, engine);
             timestampChecker.checkApplication(getViewKey(), origin, index, event, engine.getFrontier());
@@ -228,6 +245,7 @@ public final class Checkers {
             operatorCommands.recordCommit(getViewKey(), shard);
             massCancelModel.recordApplication(getViewKey(), committed);
             massCancelChecker.checkCommit(getViewKey(), committed);
+            disconnectChecker.checkCommit(getViewKey(), committed);
             operatorChangeChecker.checkCommit(getViewKey(), committed, shard, scheduler.getWallNanos());
             escrowChecker.checkCommit(committed);
             deadlineChecker.checkCommit(

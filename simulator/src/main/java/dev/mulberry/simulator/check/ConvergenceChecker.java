@@ -52,7 +52,8 @@ public final class ConvergenceChecker {
                 .or(this::findMissingReplica)
                 .or(this::findLaggingReplica)
                 .or(this::findMissingDelivery)
-                .or(checkers.getMassCancelChecker()::findUnendedRequest);
+                .or(checkers.getMassCancelChecker()::findUnendedRequest)
+                .or(this::findUnfinishedDisconnect);
     }
 
     /** Checks that replicas at one index have one state, and that each site's ledger agrees with the committed fills. */
@@ -234,6 +235,20 @@ public final class ConvergenceChecker {
                     }
                 });
         return expectedLogs;
+    }
+
+    private Optional<String> findUnfinishedDisconnect() {
+        DisconnectChecker checker = checkers.getDisconnectChecker();
+        return getReplicas().stream()
+                .flatMap(replica -> checker
+                        .findUnexpiredTimeout(
+                                replica.getNodeContext().getSite(),
+                                replica.getEngine().getDisconnectTimeoutAccountIds())
+                        .stream())
+                .findFirst()
+                .or(checker::findMissingWithdrawal)
+                .or(() -> checker.findUnendedRequest(
+                        checkers.getMassCancelChecker().streamLiveStarts()));
     }
 
     private List<Shard> getReplicas() {

@@ -115,13 +115,18 @@ final class MassCancelChecker {
 
     /** Describes a posting or order that a mass cancel has yet to end, if there is one. */
     Optional<String> findUnendedRequest() {
+        return streamLiveStarts()
+                .flatMap(start -> findSurvivingCause(start).map(cause -> start + " is live after " + cause).stream())
+                .findFirst();
+    }
+
+    /** Returns the postings and orders that no event has ended, and that were not lost with their site. */
+    Stream<Start> streamLiveStarts() {
         return liveRequests.stream()
                 .flatMap(request -> model.findStart(request).stream())
                 .filter(start -> start.isPosting()
                         ? logs.mustSurvive(start.committed())
-                        : !logs.isFromLostSite(start.committed()))
-                .flatMap(start -> findSurvivingCause(start).map(cause -> start + " is live after " + cause).stream())
-                .findFirst();
+                        : !logs.isFromLostSite(start.committed()));
     }
 
     private Optional<String> findSurvivingCause(Start start) {

@@ -61,11 +61,14 @@ final class OperatorChangeChecker {
 
     private final OperatorCommands commands;
     private final MassCancelModel massCancels;
+    private final DisconnectChecker disconnects;
     private final CommittedLogs logs;
 
-    OperatorChangeChecker(OperatorCommands commands, MassCancelModel massCancels, CommittedLogs logs) {
+    OperatorChangeChecker(
+            OperatorCommands commands, MassCancelModel massCancels, DisconnectChecker disconnects, CommittedLogs logs) {
         this.commands = commands;
         this.massCancels = massCancels;
+        this.disconnects = disconnects;
         this.logs = logs;
     }
 
@@ -190,18 +193,26 @@ final class OperatorChangeChecker {
 
     private void checkEnd(CommittedEvent end, RequestKey target, Shard shard) {
         Start start = starts.get(target);
-        if (start != null && commands.getChanges().stream().anyMatch(start::isInScope)) {
-            require(
-                    commands.getChanges().stream().anyMatch(command -> mayEnd(command, start))
-                            || hasOtherCause(target, start.committed(), shard),
-                    "%s ends %s, which its site accepted after every close and disable",
-                    end,
-                    start.committed());
+        boolean mayBeDisconnect =
+                end.event().getType() != EventType.ORDER_EXPIRED && disconnects.hasSession(target.accountId());
+        if (start == null
+                || (!mayBeDisconnect && commands.getChanges().stream().noneMatch(start::isInScope))
+                || commands.getChanges().stream().anyMatch(command -> mayEnd(command, start))
+                || hasOtherCause(target, start.committed(), shard)) {
+            return;
         }
+        // A withdrawal takes effect at once, even if its event is deferred.
+        require(
+                mayBeDisconnect
+                        && shard.getEngine().getMemory().deferredCancels().getCount() > 0,
+                "%s ends %s, which its site accepted after every close, disable and cancel-on-disconnect",
+                end,
+                start.committed());
+        disconnects.expectWithdrawal(end, start.committed());
     }
 
     /**
-     * Requests also end with a delisting, with the retirement of the site of a posting that has a suspension timeout, at a site where the
+     * Requests also end with a delisting, with cancel-on-disconnect, with the retirement of the site of a posting that has a suspension timeout, at a site where the
      * account is still disabled, and beyond the limits of mass cancels.
      */
     private boolean hasOtherCause(RequestKey target, CommittedEvent start, Shard shard) {
@@ -213,6 +224,7 @@ final class OperatorChangeChecker {
                 || (event.getType() == EventType.POSTED
                         && event.get(EventField.SUSPEND_AFTER_MILLIS) > 0
                         && logs.isFromLostSite(start))
+                || (disconnects.hasSession(target.accountId()) && disconnects.isWithdrawn(start))
                 || start.getIndex() <= lastDisabledIndexes.getOrDefault(log, 0L)
                 || massCancels
                         .findMassCancels(modelStart)

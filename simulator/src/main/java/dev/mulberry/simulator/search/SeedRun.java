@@ -36,10 +36,12 @@ public record SeedRun(
 
     private static final int MAX_NODES_PER_SITE = 16;
     private static final List<Long> SECOND_PROCESS_IDS = List.of(1_000_000L, 1L << 48, Long.MAX_VALUE - 1_000_000);
+    private static final List<Integer> DISCONNECT_TIMEOUTS_MILLIS = List.of(1, 100, 2000);
     private static final int SEEDS_PER_CROWDED_ACCOUNT = 6;
     private static final int EXTRA_SESSION_COUNT = 9;
     private static final int SEEDS_PER_DEEP_BOOK = 20;
     private static final int SEEDS_PER_BUSY_CLUSTER = 3;
+    private static final int SEEDS_PER_CANCEL_ON_DISCONNECT = 4;
     private static final int SEEDS_PER_UPGRADE = 7;
 
     /** Runs the seed, passing each line of its trace to {@code traceOutput} if that is not null. */
@@ -58,7 +60,7 @@ public record SeedRun(
             if (seed % SEEDS_PER_UPGRADE == 0) {
                 scheduleUpgrade(simulation, random);
             }
-            runRounds(simulation.startCluster(), /* hasDeepBook= */ seed % SEEDS_PER_DEEP_BOOK == 0);
+            runRounds(simulation.startCluster(), seed);
             return new SeedRun(seed, simulation.getCluster().getCoverage(), null);
         } catch (Violation | RuntimeException failure) {
             simulation.getCluster().traceStatuses();
@@ -113,6 +115,18 @@ public record SeedRun(
         return replicaCount + (random.nextInt(4) == 0 ? random.nextInt(3) : 0);
     }
 
+    /** Gives a dealer and a trader one or two more sessions each, whose moves and failovers can withdraw the account. */
+    private static void connectWithCancelOnDisconnect(Simulation simulation, RandomChoices choices) {
+        for (SimulatedClient first : simulation.getClients().subList(0, 2)) {
+            for (long number = choices.getRandom().nextInt(1, 3); number > 0; number--) {
+                Duration timeout = Duration.ofMillis(choices.chooseElement(DISCONNECT_TIMEOUTS_MILLIS));
+                simulation
+                        .connectWithCancelOnDisconnect(first.getAccount(), choices.chooseSiteName(), timeout)
+                        .setLastRequestId(number << 40);
+            }
+        }
+    }
+
     /** Gives a dealer and a trader a second session each, whose request ids are unrelated to those of the first, and sometimes that dealer nine more. */
     private static void connectSecondProcesses(Simulation simulation, RandomChoices choices) {
         for (SimulatedClient first : List.copyOf(simulation.getClients().subList(0, 2))) {
@@ -144,15 +158,18 @@ public record SeedRun(
         }
     }
 
-    private static void runRounds(Simulation simulation, boolean hasDeepBook) {
+    private static void runRounds(Simulation simulation, long seed) {
         for (String siteName : simulation.getLiveSiteNames()) {
             simulation.connectDealer(siteName);
             simulation.connectTrader(siteName);
             simulation.connectTrader(siteName);
         }
         Scheduler scheduler = simulation.getCluster().getScheduler();
+        if (seed % SEEDS_PER_CANCEL_ON_DISCONNECT == 1) {
+            connectWithCancelOnDisconnect(simulation, new RandomChoices(simulation));
+        }
         connectSecondProcesses(simulation, new RandomChoices(simulation));
-        if (hasDeepBook) {
+        if (seed % SEEDS_PER_DEEP_BOOK == 0) {
             DeepBookWorkload.sendRequests(simulation, simulation.connectDealer("a"), simulation.connectTrader("a"));
         }
         LotSizeChecker lotSizeChecker = chooseLotSize(simulation, new RandomChoices(simulation));

@@ -208,10 +208,8 @@ class PartitionedDealerScenarioTest extends Scenario {
 
     private void setDefaults(int accountMillis, int disconnectMillis) {
         if (disconnectMillis > 0) {
-            dealer = simulation.connectAccount(
-                    simulation.getAccount("dealer-2"),
-                    "a",
-                    options -> options.withCancelOnDisconnect(Duration.ofMillis(disconnectMillis)));
+            dealer = simulation.connectWithCancelOnDisconnect(
+                    simulation.getAccount("dealer-2"), "a", Duration.ofMillis(disconnectMillis));
         }
         runCommand("a", "accounts.limit", dealer.getAccount().name(), "", "", Integer.toString(accountMillis));
     }
