@@ -40,3 +40,18 @@ of the callers would have removed the cycle, and added types that have one imple
   `OperatorCutoffs` and `Replacements`. It does not reach the eviction of mass cancel ids, or of rows in `AwaitedMassCancels`.
 - **The upgrade audit covers the switch.** On four cores, three restarts with their attestations took 180 s, and the load of 150 s had ended before
   version 6 began. The audit now fails in that case.
+
+## Checks
+
+Every seventh simulator seed now starts under version 5, and changes among the faults. The first run failed about one such seed in four, all on the
+rules for colliding ids and expiry times, which version 5 does not have. With those rules limited to events of version 6, 799 such seeds passed.
+
+The upgrade audit, with the real 0.6.0 binary, found no fault in the product. It found three in the audit:
+
+| Finding | Cause | Change |
+|---|---|---|
+| 21 FIX reports arrived twice | The audit's own invalid Logons make the gateway send copies with PossResend, which a client must discard | Its client discards exact copies |
+| 12 DAY orders expired without a close at their site | Two partitioned sites gave their closes one number. Version 5 takes the other's for a repeat, which ends older orders and logs no `VENUE_CLOSED` | Accepted only where another site logged a number that this one had already used |
+| 2 orders filled twice | The first fills were void with their retired site, and the recorder sent the orders again to the replacement | A run whose events are all void is checked by itself |
+
+Most FIX orders of these runs were rejected, probably because the gateway shared four cores with nine nodes and took up to 20 s for each restart. They say little about FIX during an upgrade.

@@ -11,7 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /** The closes and the halts of the whole venue in each site's log. */
 final class Closes {
@@ -21,6 +24,10 @@ final class Closes {
             return new Log(eventId.origin(), LogPosition.getIncarnation(eventId.position()));
         }
     }
+
+    /** A numbered close also ends what is stamped up to 1 s after it, by another site's clock. */
+    private static final long MAX_NUMBERED_CLOSE_LEAD_NANOS =
+            TimeUnit.SECONDS.toNanos(1) + HistoryCheck.CLOCK_BOUND_NANOS;
 
     private final Map<Log, NavigableMap<Long, HistoryEvent>> closesByLog = new HashMap<>();
     private final Map<Log, NavigableMap<Long, Boolean>> haltStatesByLog = new HashMap<>();
@@ -53,6 +60,23 @@ final class Closes {
         return Optional.ofNullable(closesByLog.get(Log.of(report.eventId())))
                 .map(closes -> closes.higherEntry(report.timestamp()))
                 .map(Map.Entry::getValue);
+    }
+
+    /**
+     * Returns whether another site logged a numbered close after {@code start}, whose number the site of {@code start} had
+     * already logged. Rules version 5 takes that close for a repeat: it ends the order, and logs no VENUE_CLOSED.
+     */
+    boolean precedesRepeatedNumber(Report start) {
+        Log log = Log.of(start.eventId());
+        Set<Long> numbers = closesByLog.getOrDefault(log, new TreeMap<>()).headMap(start.timestamp()).values().stream()
+                .map(close -> close.book().epoch())
+                .filter(epoch -> epoch > 0)
+                .collect(Collectors.toSet());
+        return closesByLog.entrySet().stream()
+                .filter(entry -> !entry.getKey().equals(log))
+                .flatMap(entry ->
+                        entry.getValue().tailMap(start.timestamp() - MAX_NUMBERED_CLOSE_LEAD_NANOS).values().stream())
+                .anyMatch(close -> numbers.contains(close.book().epoch()));
     }
 
     boolean isVenueHaltedAt(Report report) {

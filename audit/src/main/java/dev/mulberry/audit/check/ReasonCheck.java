@@ -115,6 +115,8 @@ final class ReasonCheck {
                         closes.findNextClose(trace.getAnswers().getFirst().report())
                                         .filter(close -> close.timestamp() < report.timestamp())
                                         .isPresent()
+                                || closes.precedesRepeatedNumber(
+                                        trace.getAnswers().getFirst().report())
                                 || (!isDayOrder
                                         && (closes.isVenueHaltedAt(report)
                                                 || haltedInstrumentIds.contains(report.instrumentId())));

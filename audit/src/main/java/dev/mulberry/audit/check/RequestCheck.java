@@ -10,6 +10,7 @@ import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Report;
+import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
@@ -132,7 +133,24 @@ final class RequestCheck {
         }
     }
 
+    /** A replacement site runs a resend again if all events of the first run are void, so each run is checked by itself. */
     private void checkOrderTerms(Order order, RequestTrace trace, List<Received> answers) {
+        Collection<List<Received>> runs = answers.stream()
+                .collect(Collectors.groupingBy(answer ->
+                        LogPosition.getIncarnation(answer.report().eventId().position())))
+                .values();
+        List<Received> survivingAnswers = new ArrayList<>();
+        for (List<Received> run : runs) {
+            if (areAllVoid(run)) {
+                checkFills(order, trace, run);
+            } else {
+                survivingAnswers.addAll(run);
+            }
+        }
+        checkFills(order, trace, survivingAnswers);
+    }
+
+    private void checkFills(Order order, RequestTrace trace, List<Received> answers) {
         long filledQuantity = 0;
         boolean fillsValid = true;
         for (Received answer : answers) {

@@ -172,6 +172,21 @@ class MassCancelCheckTest extends CheckFixture {
                 .isEqualTo(isCloseLater ? List.of() : List.of(Rule.ORDER_REPORT_IS_WELL_FORMED));
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, true", "2, false", "-1, false"})
+    void acceptsExpiryWithoutALocalCloseOnlyForARepeatedNumber(long remoteEpoch, boolean isAccepted) {
+        builder.incidents.closeIds().add("day-1");
+        builder.addVenueEvent(SITE_A, "VENUE_CLOSED", Math.min(1, remoteEpoch));
+        Order resting = sendDayOrder(SITE_A);
+        builder.addEvent(builder.addUnshippedOrderReport(SITE_A, resting, ReportType.RESTING, 0), "ORDER_RESTING");
+        builder.addVenueEvent(SITE_B, "VENUE_CLOSED", remoteEpoch);
+        builder.expiryReason = Reason.HALTED;
+        builder.addEvent(builder.addUnshippedOrderReport(SITE_A, resting, ReportType.EXPIRED, 0), "ORDER_EXPIRED");
+
+        assertThat(builder.findViolatedRules())
+                .isEqualTo(isAccepted ? List.of() : List.of(Rule.ORDER_REPORT_IS_WELL_FORMED));
+    }
+
     private void fillAtSiteB(Post post) {
         builder.addSiteEvent(SITE_B, "IMPORTED", List.of());
         builder.addFill(SITE_B, builder.sendOrder(SITE_B, 5), post);

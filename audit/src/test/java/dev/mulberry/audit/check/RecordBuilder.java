@@ -28,6 +28,7 @@ import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.InstrumentRules;
+import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
@@ -276,6 +277,11 @@ final class RecordBuilder {
         cutOffs.add(cutOff);
         incidents.retirements().add(new Retirement(cutOff.origin(), 0));
         trader.observations().add(new HistoryLost(cutOff));
+    }
+
+    /** Gives the next events of {@code site} to its first replacement. */
+    void replaceSite(int site) {
+        lastPositions[site] = LogPosition.pack(1, LogPosition.getIndex(lastPositions[site]));
     }
 
     /** Adds a RESTING report, or an expiry for {@link #expiryReason}, which is not yet in the history. */
