@@ -26,6 +26,9 @@ The default is the cancel-on-disconnect timeout: a partition that hides the canc
 stops at most that long after it, and no later than the cancel if the partition preceded the disconnection. It is at least 1 s,
 because shorter silences occur in a failover. An account can have a default of its own, and the shorter one applies.
 
+An independent tester (a model) set an account's default at an upgraded site while the writer site still ran 0.6.0. The writer ignored the extra
+column, and the command exited with 0. The library now sends a timeout under command names that 0.6.0 refuses, as it does for instrument rules.
+
 ## Saying what is known
 
 | Option | Verdict |

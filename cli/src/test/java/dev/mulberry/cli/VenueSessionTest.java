@@ -92,6 +92,27 @@ class VenueSessionTest {
     }
 
     @Test
+    void anAccountsSuspensionTimeoutIsLoadedChangedAndGivenToItsPostings() throws IOException {
+        runSuccessfully("instruments load " + writeFile("suspended.csv", "symbol\nSUSPENDED"));
+        runSuccessfully("accounts load "
+                + writeFile(
+                        "cautious.csv", "account,role,secret,suspend_after_ms\ncautious,dealer," + SECRET + ",1500"));
+        String post = "post SUSPENDED --side sell --price 1 --quantity 1" + asDealer.replace(" bank ", " cautious ");
+        runSuccessfully(post);
+        runSuccessfully("accounts limit cautious --suspend-after-ms 700");
+        runSuccessfully("accounts limit cautious --max-quantity 10");
+        runSuccessfully(post);
+        runSuccessfully("accounts limit cautious --suspend-after-ms 0");
+        runSuccessfully(post);
+
+        assertThat(runSuccessfully("history SUSPENDED"))
+                .containsSubsequence(
+                        "\"suspend_after_millis\":1500,",
+                        "\"suspend_after_millis\":700,",
+                        "\"suspend_after_millis\":0,");
+    }
+
+    @Test
     void aRepeatedRequestIdRepeatsTheAnswerAndNotTheFill() {
         runSuccessfully("post REPEATED --side sell --price 1 --quantity 100" + asDealer);
         String order = "order REPEATED --side buy --price 1 --quantity 30 --request-id 7" + asTrader;

@@ -66,7 +66,9 @@ public final class Administration {
     /** Also fails if an account of {@code newNames} exists with another secret, so that success means that its secret works. */
     public CompletableFuture<String> loadAccounts(List<AccountDefinition> accounts, Set<String> newNames) {
         return loadInBatches(
-                "accounts.load",
+                accounts.stream().anyMatch(account -> account.suspendAfterMillis() != null)
+                        ? "accounts.define"
+                        : "accounts.load",
                 ACCOUNTS_PER_COMMAND,
                 accounts.stream()
                         .map(account -> List.of(
@@ -97,7 +99,7 @@ public final class Administration {
             @Nullable Long maxRequestsPerSecond,
             @Nullable Long suspendAfterMillis) {
         return session.runOperatorCommand(
-                "accounts.limit",
+                suspendAfterMillis != null ? "accounts.define-limits" : "accounts.limit",
                 account,
                 formatLimit(maxQuantity),
                 formatLimit(maxRequestsPerSecond),

@@ -26,18 +26,14 @@ final class AccountCommands {
 
     static void registerCommands(ControlLoop control, NodeContext node) {
         control.registerEdit("accounts.load", Scope.WRITER, AccountCommands::loadAccounts);
+        control.registerEdit("accounts.limit", Scope.WRITER, AccountCommands::limitAccount);
+        // A writer of release 0.6.0 would ignore a suspension timeout, and refuses these names instead.
+        control.registerEdit("accounts.define", Scope.WRITER, AccountCommands::loadAccounts);
+        control.registerEdit("accounts.define-limits", Scope.WRITER, AccountCommands::limitAccount);
         control.registerEdit("accounts.rotate", Scope.WRITER, (rows, changes) -> {
             Account account = findEditableAccount(rows.getFirst(), changes);
             changes.defineAccounts(List.of(account.withSecretHash(hashNewSecret(rows.getFirst(), 1))));
             return "rotated the secret of " + account.name();
-        });
-        control.registerEdit("accounts.limit", Scope.WRITER, (rows, changes) -> {
-            Account account = applyLimits(findEditableAccount(rows.getFirst(), changes), rows.getFirst(), 1);
-            account = applySuspensionTimeout(account, rows.getFirst(), 3);
-            changes.defineAccounts(List.of(account));
-            return account.name() + " has max_quantity " + account.maxQuantity() + ", max_requests_per_second "
-                    + account.maxRequestsPerSecond() + " and suspend_after_ms " + account.suspendAfterMillis()
-                    + " (0 is unlimited)";
         });
         control.registerEdit("accounts.disable", Scope.SITE_LEADER, (rows, changes) -> {
             Account account = findEditableAccount(rows.getFirst(), changes);
@@ -89,6 +85,15 @@ final class AccountCommands {
         changes.defineAccounts(List.copyOf(accountsByName.values()));
         return "created " + createdCount + " accounts; " + (rows.size() - createdCount)
                 + " existed and keep their secrets";
+    }
+
+    private static String limitAccount(List<Arguments> rows, ChangeSet changes) {
+        Account account = applyLimits(findEditableAccount(rows.getFirst(), changes), rows.getFirst(), 1);
+        account = applySuspensionTimeout(account, rows.getFirst(), 3);
+        changes.defineAccounts(List.of(account));
+        return account.name() + " has max_quantity " + account.maxQuantity() + ", max_requests_per_second "
+                + account.maxRequestsPerSecond() + " and suspend_after_ms " + account.suspendAfterMillis()
+                + " (0 is unlimited)";
     }
 
     private static List<AccountRow> listAccounts(ReferenceData data, Arguments arguments) {
