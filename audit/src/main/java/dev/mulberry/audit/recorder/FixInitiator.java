@@ -58,6 +58,7 @@ final class FixInitiator extends ApplicationAdapter {
     private final Queue<Fields> requests = new ConcurrentLinkedQueue<>();
     private final Queue<Fields> answers = new ConcurrentLinkedQueue<>();
     private final Set<Fields> distinctAnswers = ConcurrentHashMap.newKeySet();
+    private final Set<Fields> answersSentSinceLogon = ConcurrentHashMap.newKeySet();
     private final Set<String> resentIds = ConcurrentHashMap.newKeySet();
     private final Set<String> currentQuoteIds = ConcurrentHashMap.newKeySet();
     private volatile String lastQuoteId = "";
@@ -148,6 +149,11 @@ final class FixInitiator extends ApplicationAdapter {
     }
 
     @Override
+    public void onLogon(SessionID id) {
+        answersSentSinceLogon.clear();
+    }
+
+    @Override
     public void toApp(Message message, SessionID id) {
         if (message.getHeader().isSetField(PossDupFlag.FIELD)) {
             message.getOptionalString(ClOrdID.FIELD)
@@ -166,9 +172,15 @@ final class FixInitiator extends ApplicationAdapter {
                 .forEach(party -> valuesByTag.put(
                         PartyID.FIELD, party.getOptionalString(PartyID.FIELD).orElseThrow()));
         Fields answer = new Fields(valuesByTag);
-        // A client must discard a copy with PossResend. Only an exact one is discarded, so any other repeat is checked.
-        if (!distinctAnswers.add(answer) && message.getHeader().isSetField(PossResend.FIELD)) {
+        // A client must discard a copy with PossResend. The gateway copies only what it sent before the Logon, so any
+        // other repeat is checked.
+        if (!distinctAnswers.add(answer)
+                && message.getHeader().isSetField(PossResend.FIELD)
+                && !answersSentSinceLogon.contains(answer)) {
             return;
+        }
+        if (!message.getHeader().isSetField(PossDupFlag.FIELD)) {
+            answersSentSinceLogon.add(answer);
         }
         answers.add(answer);
         message.getOptionalString(QuoteID.FIELD).filter(lastQuoteId::equals).ifPresent(currentQuoteIds::add);

@@ -19,6 +19,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import quickfix.Field;
 import quickfix.FieldMap;
+import quickfix.FieldType;
 import quickfix.field.NoQuoteEntries;
 import quickfix.field.NoQuoteSets;
 import quickfix.field.NoRelatedSym;
@@ -166,13 +167,17 @@ public sealed class InboundFields permits InboundMessage {
         }
     }
 
-    /** Refuses every field that {@code supportedTags} lacks. The entries of groups are not checked. */
+    /** Refuses every field that {@code supportedTags} lacks, except an empty group. Group entries are not checked. */
     public void requireOnlyTags(BitSet supportedTags) throws RequestRefusal {
         for (int tag : tags) {
-            if (!supportedTags.get(tag)) {
+            if (!supportedTags.get(tag) && !isEmptyGroup(tag)) {
                 throw createUnsupportedTagRefusal(tag);
             }
         }
+    }
+
+    private boolean isEmptyGroup(int tag) {
+        return InboundMessage.getDictionary().getFieldType(tag) == FieldType.NUMINGROUP && getUnsignedInt(tag) == 0;
     }
 
     private int findIndex(int tag) {

@@ -44,6 +44,7 @@ public final class InboundMessage extends InboundFields {
     private Duration delaySinceSending = Duration.ZERO;
     private volatile boolean lookupAbandoned;
     private boolean firstSentOnThisConnection;
+    private boolean sequenceSkipped;
 
     private InboundMessage(String text, Instant arrivalTime, Message message, @Nullable Violation violation) {
         super(message);
@@ -153,6 +154,11 @@ public final class InboundMessage extends InboundFields {
                 || (header.isFlagSet(PossDupFlag.FIELD) && !firstSentOnThisConnection);
     }
 
+    /** Records that a SequenceReset covered this message while it waited behind a gap. */
+    public void recordSkippedSequence() {
+        sequenceSkipped = true;
+    }
+
     public void recordAbandonedLookup() {
         lookupAbandoned = true;
     }
@@ -186,8 +192,16 @@ public final class InboundMessage extends InboundFields {
         return computeResendDelay().plus(Collections.max(List.of(Duration.ZERO, queueDelay, delaySinceSending)));
     }
 
-    /** Refuses a price that the client chose long ago. No interval depends on the offset of the client's clock. */
+    /**
+     * Refuses a price that the client chose long ago, or has declined to resend. No interval depends on the offset of
+     * the client's clock.
+     */
     public void requireFresh(Duration maxAge) throws RequestRefusal {
+        if (sequenceSkipped) {
+            throw new RequestRefusal(
+                    Reason.INVALID_ARGUMENT,
+                    "a SequenceReset skipped MsgSeqNum " + sequence + ", so the price may be stale");
+        }
         Duration ageAtArrival = computeResendDelay();
         requireAgeWithin("OrigSendingTime", ageAtArrival, maxAge);
         requireAgeWithin("the queued message", ageAtArrival.plus(queueDelay), maxAge);

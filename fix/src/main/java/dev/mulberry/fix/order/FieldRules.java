@@ -134,7 +134,12 @@ public final class FieldRules {
     }
 
     /** A field that may be absent, or have {@code value}. */
-    private record ImpliedValue(int tag, String name, String value, String meaning) {}
+    private record ImpliedValue(int tag, String name, String value, String meaning) {
+        /** A float may have a fraction of zeros. */
+        boolean matches(String text) {
+            return text.equals(value) || text.replaceFirst("\\.0*$", "").equals(value);
+        }
+    }
 
     /** These name or describe the instrument. Those that select a derivative or a repo on it are left out. */
     private static final int[] INSTRUMENT_TAGS = {
@@ -243,6 +248,11 @@ public final class FieldRules {
     private static final Set<String> DERIVED_SECURITY_TYPES =
             Set.of("FUT", "OPT", "MLEG", "REPO", "FORWARD", "BUYSELL", "SECLOAN", "SECPLEDGE");
 
+    /** The same as categories of a CFICode: futures, options, swaps, forwards, strategies and financing. */
+    private static final String DERIVED_CFI_CATEGORIES = "FOHSJKL";
+
+    private static final String FINANCING_PRODUCT = "13";
+
     private final List<ImpliedValue> impliedValues;
     private final BitSet orderTags;
     private final BitSet quoteTags;
@@ -286,7 +296,7 @@ public final class FieldRules {
         fields.requireOnlyTags(supportedTags);
         for (ImpliedValue implied : impliedValues) {
             String value = fields.getText(implied.tag());
-            if (!value.isEmpty() && !value.equals(implied.value())) {
+            if (!value.isEmpty() && !implied.matches(value)) {
                 throw new RequestRefusal(
                         Reason.INVALID_ARGUMENT,
                         implied.name() + " must be " + implied.value() + " (" + implied.meaning() + "), got " + value);
@@ -295,6 +305,13 @@ public final class FieldRules {
         String securityType = fields.getText(SecurityType.FIELD);
         if (DERIVED_SECURITY_TYPES.contains(securityType)) {
             throw new RequestRefusal(Reason.INVALID_ARGUMENT, "SecurityType " + securityType + " is not supported");
+        }
+        String cfiCode = fields.getText(CFICode.FIELD);
+        if (!cfiCode.isEmpty() && DERIVED_CFI_CATEGORIES.indexOf(cfiCode.charAt(0)) >= 0) {
+            throw new RequestRefusal(Reason.INVALID_ARGUMENT, "CFICode " + cfiCode + " is not supported");
+        }
+        if (fields.getText(Product.FIELD).equals(FINANCING_PRODUCT)) {
+            throw new RequestRefusal(Reason.INVALID_ARGUMENT, "Product " + FINANCING_PRODUCT + " is not supported");
         }
     }
 

@@ -167,7 +167,10 @@ final class PendingQuotes {
             rejectEntry(pending, new RequestRefusal(Reason.UNKNOWN_TARGET, "the repriced quote was never live"));
         }
         if (!request.createsOrder()) {
-            return orders.findOpenRequest(request.id()).isEmpty() || order.state() == FixOrder.State.PENDING_CANCEL;
+            // The cancel of a side that has ended can stay open until a partition heals.
+            return orders.findOpenRequest(request.id()).isEmpty()
+                    || order.state() == FixOrder.State.PENDING_CANCEL
+                    || (request.kind() == FixRequest.Kind.CANCEL && !order.canFill());
         }
         if (!wasLive && !order.canFill()) {
             rejectEntry(pending, new RequestRefusal(Reason.UNAVAILABLE, "the quote was cancelled before it was live"));

@@ -19,6 +19,8 @@ import quickfix.field.DefOfferSize;
 import quickfix.field.MinBidSize;
 import quickfix.field.MinOfferSize;
 import quickfix.field.MsgType;
+import quickfix.field.NoQuoteEntries;
+import quickfix.field.NoQuoteSets;
 import quickfix.field.OfferPx;
 import quickfix.field.OfferSize;
 
@@ -30,7 +32,27 @@ final class QuoteParser {
             new SideTags(Side.BUY, "Bid", BidPx.FIELD, BidSize.FIELD, MinBidSize.FIELD, DefBidSize.FIELD),
             new SideTags(Side.SELL, "Offer", OfferPx.FIELD, OfferSize.FIELD, MinOfferSize.FIELD, DefOfferSize.FIELD));
 
+    private static final int[] GROUP_TAGS = {NoQuoteSets.FIELD, NoQuoteEntries.FIELD};
+    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
     private QuoteParser() {}
+
+    /** Returns a hash of the symbols, prices and sizes in {@code fields} and their groups. It is stored. */
+    static long hashTerms(InboundFields fields) {
+        long hash = fields.getSymbol().hashCode();
+        for (SideTags tags : SIDE_TAGS) {
+            hash = hash * HASH_MULTIPLIER + fields.getText(tags.price()).hashCode();
+            hash = hash * HASH_MULTIPLIER + fields.getText(tags.size()).hashCode();
+            hash = hash * HASH_MULTIPLIER + fields.getText(tags.minSize()).hashCode();
+            hash = hash * HASH_MULTIPLIER + fields.getText(tags.defaultSize()).hashCode();
+        }
+        for (int countTag : GROUP_TAGS) {
+            for (InboundFields entry : fields.listEntries(countTag)) {
+                hash = hash * HASH_MULTIPLIER + hashTerms(entry);
+            }
+        }
+        return hash;
+    }
 
     /** Returns the quoted sides, the bid first. The quantity of a side that has only a price is {@code Protocol.UNCHANGED}. */
     static List<Terms> parseSides(

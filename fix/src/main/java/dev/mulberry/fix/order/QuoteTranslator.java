@@ -95,11 +95,11 @@ final class QuoteTranslator {
         }
     }
 
-    /** A cancel repeats only one with the same QuoteID and symbols. No ClOrdID can contain the delimiter. */
+    /** A message repeats only one with the same QuoteID, symbols and terms. No ClOrdID can contain the delimiter. */
     private static String formatRepeatKey(InboundMessage message) {
         String key = message.getType() + Framing.SOH + message.getText(QuoteID.FIELD);
         if (!isCancel(message)) {
-            return key;
+            return key + Framing.SOH + QuoteParser.hashTerms(message);
         }
         Set<String> symbols = new TreeSet<>();
         message.collectSymbols(symbols);

@@ -26,6 +26,7 @@ import quickfix.field.MassStatusReqID;
 import quickfix.field.MassStatusReqType;
 import quickfix.field.MsgType;
 import quickfix.field.OrdRejReason;
+import quickfix.field.OrdStatus;
 import quickfix.field.OrdStatusReqID;
 import quickfix.field.OrderID;
 import quickfix.field.OrigClOrdID;
@@ -106,8 +107,22 @@ final class RequestTranslator {
         try {
             translateRequest(clOrdId, message);
         } catch (RequestRefusal refusal) {
-            venue.storeRefusal(clOrdId, refusal);
+            venue.storeRefusal(clOrdId, findReplacedOrderId(message), refusal);
             throw refusal;
+        }
+    }
+
+    /**
+     * Returns the order of a replace, or 0. A client that has not seen the refusal yet names that order by the replace's
+     * ClOrdID, and its cancel must still find it.
+     */
+    private long findReplacedOrderId(InboundMessage message) {
+        try {
+            return message.getType().equals(MsgType.ORDER_CANCEL_REPLACE_REQUEST)
+                    ? findNamedOrder(message).id()
+                    : 0;
+        } catch (RequestRefusal _) {
+            return 0;
         }
     }
 
@@ -138,12 +153,22 @@ final class RequestTranslator {
 
     /** Any other answer about an order that this directory knows only from a resend would call it rejected. */
     private static void requireKnownOutcome(@Nullable FixRequest request) throws RequestRefusal {
-        if (request != null && request.kind() == Kind.REFUSED && request.refusal() != null) {
-            RequestRefusal refusal = request.refusal().toRequestRefusal();
-            if (refusal.getReason() == Reason.OUTCOME_UNKNOWN) {
-                throw refusal;
-            }
+        if (request != null && isUnknownResend(request)) {
+            throw RequestRefusal.createForUnknownResend();
         }
+    }
+
+    private static boolean isUnknownResend(FixRequest request) {
+        return request.kind() == Kind.REFUSED
+                && request.refusal() != null
+                && request.refusal().reason() == Reason.OUTCOME_UNKNOWN;
+    }
+
+    /** Returns whether OrigClOrdID names an order that this directory knows only from a resend. */
+    private boolean targetsUnknownResend(InboundMessage message) {
+        return orders.findRequest(message.getText(OrigClOrdID.FIELD))
+                .filter(target -> target.orderId() == 0 && isUnknownResend(target))
+                .isPresent();
     }
 
     private void translateRequest(String clOrdId, InboundMessage message) throws RequestRefusal {
@@ -250,12 +275,26 @@ final class RequestTranslator {
                                         .orElse(null),
                                 message.getType().equals(MsgType.ORDER_CANCEL_REPLACE_REQUEST),
                                 refusal)
-                        .copyFields(message, OrigClOrdID.FIELD);
+                        .copyFields(message, OrigClOrdID.FIELD)
+                        .set(OrdStatus.FIELD, targetsUnknownResend(message) ? OrdStatus.PENDING_NEW : "");
         };
         return answer.reverseRoute(message);
     }
 
     private FixOrder findTarget(InboundMessage message) throws RequestRefusal {
+        FixOrder order = findNamedOrder(message);
+        if (!order.canFill()) {
+            throw new RequestRefusal(CxlRejReason.TOO_LATE_TO_CANCEL, Reason.TARGET_CLOSED, "");
+        }
+        return order;
+    }
+
+    private FixOrder findNamedOrder(InboundMessage message) throws RequestRefusal {
+        if (targetsUnknownResend(message)) {
+            throw new RequestRefusal(
+                    Reason.UNKNOWN_TARGET,
+                    "OrigClOrdID names a resend that was not placed; only a mass cancel ends its first copy");
+        }
         FixOrder order = orders.findOrder(message.getText(OrigClOrdID.FIELD))
                 .orElseThrow(() -> new RequestRefusal(
                         CxlRejReason.UNKNOWN_ORDER, Reason.UNKNOWN_TARGET, "no order has this OrigClOrdID"));
@@ -273,9 +312,6 @@ final class RequestTranslator {
                 "",
                 Answers.NO_ORDER_ID,
                 Long.toString(order.id()));
-        if (!order.canFill()) {
-            throw new RequestRefusal(CxlRejReason.TOO_LATE_TO_CANCEL, Reason.TARGET_CLOSED, "");
-        }
         return order;
     }
 

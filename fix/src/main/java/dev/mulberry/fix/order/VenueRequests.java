@@ -123,11 +123,15 @@ final class VenueRequests {
         massCancelRepeats.recordAnswer(requestId);
     }
 
-    /** Remembers a message that the gateway itself has rejected. */
-    void storeRefusal(String clOrdId, RequestRefusal refusal) {
+    /**
+     * Remembers a message that the gateway itself has rejected.
+     *
+     * @param orderId the order that {@code clOrdId} names in later messages, or 0
+     */
+    void storeRefusal(String clOrdId, long orderId, RequestRefusal refusal) {
         orders.saveRefusal(
                 new FixRequest(
-                        allocateRequestId(), Kind.REFUSED, clOrdId, getLogon().getSite(), 0, 0, null),
+                        allocateRequestId(), Kind.REFUSED, clOrdId, getLogon().getSite(), orderId, 0, null),
                 refusal);
     }
 

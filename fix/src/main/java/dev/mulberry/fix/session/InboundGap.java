@@ -87,17 +87,17 @@ final class InboundGap {
         return true;
     }
 
-    /** Removes and returns the message with {@code expectedSequence}. Discards those that a SequenceReset has skipped. */
-    @Nullable
-    QueuedMessage takeMessage(int expectedSequence) {
-        while (!messagesBySequence.isEmpty() && messagesBySequence.firstKey() <= expectedSequence) {
-            Map.Entry<Integer, QueuedMessage> first = messagesBySequence.pollFirstEntry();
-            memory.releaseBytes(ENTRY_OVERHEAD_BYTES + first.getValue().text().length());
-            if (first.getKey() == expectedSequence) {
-                return first.getValue();
-            }
+    /**
+     * Removes and returns the first message and its MsgSeqNum, unless that exceeds {@code expectedSequence}. It is lower
+     * if a SequenceReset has skipped the message.
+     */
+    Map.@Nullable Entry<Integer, QueuedMessage> takeMessage(int expectedSequence) {
+        if (messagesBySequence.isEmpty() || messagesBySequence.firstKey() > expectedSequence) {
+            return null;
         }
-        return null;
+        Map.Entry<Integer, QueuedMessage> first = messagesBySequence.pollFirstEntry();
+        memory.releaseBytes(ENTRY_OVERHEAD_BYTES + first.getValue().text().length());
+        return first;
     }
 
     /** Counts one second, and returns for how many the gap has stayed at {@code expectedSequence}. */
@@ -109,7 +109,9 @@ final class InboundGap {
     }
 
     void clear() {
-        var _ = takeMessage(Integer.MAX_VALUE);
+        while (!messagesBySequence.isEmpty()) {
+            var _ = takeMessage(Integer.MAX_VALUE);
+        }
         lastRequestedSequence = 0;
     }
 }

@@ -10,8 +10,10 @@ import dev.mulberry.protocol.Reason;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quickfix.MessageUtils;
 import quickfix.field.BeginSeqNo;
 import quickfix.field.EncryptMethod;
 import quickfix.field.EndSeqNo;
@@ -336,7 +338,7 @@ public final class SessionLayer {
             return false;
         }
         int expectedSequence = messages.getNextInboundSequence();
-        InboundGap.QueuedMessage queued = gap.takeMessage(expectedSequence);
+        Map.Entry<Integer, InboundGap.QueuedMessage> queued = gap.takeMessage(expectedSequence);
         if (queued == null) {
             if (logoutSequence != 0 && logoutSequence < expectedSequence) {
                 logoutSequence = 0;
@@ -344,16 +346,33 @@ public final class SessionLayer {
             }
             return false;
         }
-        if (queued.equals(InboundGap.PROCESSED)) {
-            messages.setNextInboundSequence(expectedSequence + 1);
+        if (queued.getValue().equals(InboundGap.PROCESSED)) {
+            messages.setNextInboundSequence(Math.max(expectedSequence, queued.getKey() + 1));
+        } else if (queued.getKey() == expectedSequence) {
+            processMessage(queued.getValue().parseMessage());
         } else {
-            processMessage(queued.parseMessage());
+            processSkippedMessage(queued.getValue().parseMessage());
         }
         return true;
     }
 
+    /**
+     * An engine that resends nothing gap-fills all that it has sent, including what has arrived behind the gap. Such a
+     * cancel must still run, and every other request needs an answer.
+     */
+    private void processSkippedMessage(InboundMessage message) {
+        if (!MessageUtils.isAdminMessage(message.getType())) {
+            message.recordSkippedSequence();
+            dispatchMessage(message);
+        }
+    }
+
     private void processMessage(InboundMessage message) {
         messages.setNextInboundSequence(message.getSequence() + 1);
+        dispatchMessage(message);
+    }
+
+    private void dispatchMessage(InboundMessage message) {
         Violation violation =
                 message.getViolation() != null ? message.getViolation() : HeaderRules.findMissingOriginalTime(message);
         if (violation != null) {

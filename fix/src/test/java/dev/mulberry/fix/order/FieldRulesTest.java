@@ -36,6 +36,9 @@ class FieldRulesTest extends OrderEntryTestBase {
                 "12=5|13=3;tag 12 (Commission) is not supported",
                 "202=100;tag 202 (StrikePrice) is not supported",
                 "167=REPO;SecurityType REPO is not supported",
+                "461=FFDPSX|200=203003;CFICode FFDPSX is not supported",
+                "461=OCADPS;CFICode OCADPS is not supported",
+                "460=13;Product 13 is not supported",
                 "231=1000;ContractMultiplier must be 1 (quantities are units), got 1000",
                 "221=Treasury;tag 221 (BenchmarkCurveName) is not supported",
                 "917=20300201;tag 917 (EndDate) is not supported"
@@ -104,6 +107,15 @@ class FieldRulesTest extends OrderEntryTestBase {
         session.receiveQuote("S", "117=quote|537=1|55=BOND|132=99|134=100" + description);
 
         session.takeRequest(Post.class);
+        session.takeRequest(Post.class);
+        session.expectMessages();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"231=1.0", "231=1.000000", "78=0", "386=0", "461=DBFTFR"})
+    void anEmptyGroupOrAnotherSpellingOfTheImpliedValueIsAccepted(String fields) {
+        session.receiveRequest("D", "11=order|" + TERMS + "|" + fields);
+
         session.takeRequest(Post.class);
         session.expectMessages();
     }

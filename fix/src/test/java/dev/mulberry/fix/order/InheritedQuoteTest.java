@@ -36,11 +36,14 @@ class InheritedQuoteTest extends OrderEntryTestBase {
     @Test
     void aQuoteWhoseUnchangedSideTradesIsNotCalledRejected() throws IOException {
         Post bid = sendAcceptedBid();
-        session.receiveQuote("S", "117=quote|55=BOND|132=99|133=101|135=100");
+        String fields = "117=quote|55=BOND|132=99|133=101|135=100";
+        session.receiveQuote("S", fields);
+        long termsHash = QuoteParser.hashTerms(OrderEntryFixture.parseMessage("S", fields));
         long amendId = session.takeRequest(Amend.class).requestId();
         session.editOrders(orders -> {
             orders.closeRequest(amendId);
-            FixRequest batch = orders.findRequest("S\u0001quote").orElseThrow();
+            FixRequest batch =
+                    orders.findRequest("S\u0001quote\u0001" + termsHash).orElseThrow();
             List<Long> orderIds = batch.quotes().entries().getFirst().orderIds();
             orders.addRequest(batch.withQuotes(batch.quotes()
                     .withEntry(

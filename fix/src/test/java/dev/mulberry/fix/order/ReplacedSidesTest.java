@@ -169,6 +169,21 @@ class ReplacedSidesTest extends OrderEntryTestBase {
         session.expectMessages();
     }
 
+    /** That cancel is final only once all sites have acknowledged it, which a partition delays. */
+    @Test
+    void noAnswerWaitsForACancelThatOvertookItsPosting() {
+        session.receiveQuote("S", "117=second|55=BOND|132=99|134=900");
+        session.deliverReport(session.takeRequest(Cancel.class), ReportType.CANCELLED);
+        Post overtakenBid = session.takeRequest(Post.class);
+        session.receiveQuote("S", "117=third|55=BOND|132=99|134=900");
+        acceptCancel();
+
+        session.deliverReport(overtakenBid, ReportType.REJECTED);
+        acceptPosting();
+
+        session.expectMessages("117=second|297=5", "117=third|297=0");
+    }
+
     @Test
     void aLaterConnectionContinues() throws IOException {
         replaceFirstQuote(900);

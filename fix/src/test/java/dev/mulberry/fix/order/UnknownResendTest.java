@@ -1,5 +1,7 @@
 package dev.mulberry.fix.order;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Post;
@@ -7,6 +9,7 @@ import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.ReportType;
 import java.io.IOException;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A resend whose id the directory lacks may have run through another gateway, or before a restore. */
@@ -70,6 +73,56 @@ class UnknownResendTest extends OrderEntryTestBase {
 
         session.expectNoRequest();
         session.expectMessages(UNKNOWN + "372=i|379=mass");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {POSS_RESEND, POSS_DUP, "18=G|"})
+    void aCancelThatNamesARefusedReplaceEndsItsOrder(String causeOfRefusal) throws IOException {
+        session.receiveRequest("D", "11=order|" + TERMS);
+        Post posting = session.takeRequest(Post.class);
+        session.deliverReport(posting, ReportType.POSTED);
+        session.receiveRequest("G", causeOfRefusal + "11=first|41=order|" + TERMS);
+        session.receiveRequest("G", causeOfRefusal + "11=second|41=first|" + TERMS);
+        session.restartGateway();
+
+        session.receiveRequest("F", POSS_DUP + "11=cancel|41=second|55=BOND|54=1");
+
+        Cancel cancel = session.takeRequest(Cancel.class);
+        assertThat(cancel.targetRequestId()).isEqualTo(posting.requestId());
+        session.deliverReport(cancel, ReportType.CANCELLED);
+        String refusal = causeOfRefusal.startsWith("18=") ? "35=9|39=0" : "35=j";
+        session.expectMessages("150=0", refusal, refusal, "150=4|11=cancel|41=order");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"F", "G"})
+    void theRejectionOfItsCancelOrReplaceDoesNotCallTheOrderRejected(String type) {
+        session.receiveRequest("D", POSS_DUP + "11=order|" + TERMS);
+        String fields = "11=next|41=order|" + (type.equals("F") ? "55=BOND|54=1" : TERMS);
+
+        session.receiveRequest(type, fields);
+        session.receiveRequest(type, POSS_RESEND + fields);
+
+        session.expectNoRequest();
+        String answer = "35=9|11=next|41=order|39=A|102=99";
+        session.expectMessages("35=j", answer, answer);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {"S;117=reused|", "i;117=reused|296=1|302=set|304=1|295=1|299=entry|"})
+    void aQuoteWithAReusedIdAndOtherTermsIsNoRepeat(String type, String idFields) {
+        String fields = idFields + "55=BOND|132=";
+        session.receiveQuote(type, fields + "99|134=100");
+        session.deliverReport(session.takeRequest(Post.class), ReportType.POSTED);
+        session.receiveQuote(type, POSS_RESEND + fields + "99|134=100");
+        session.expectNoRequest();
+
+        session.receiveQuote(type, POSS_RESEND + fields + "98|134=100");
+
+        session.deliverReport(session.takeRequest(Cancel.class), ReportType.CANCEL_PENDING);
+        session.expectMessages("117=reused|297=0", UNKNOWN + "379=reused");
     }
 
     @ParameterizedTest
