@@ -61,7 +61,11 @@ public final class TargetResolver {
         this.querySender = querySender;
     }
 
-    /** @param senderTag the tag with which this session sent the target, or 0 if it did not, or knows that it ran */
+    /**
+     * Searches for the target's reports.
+     *
+     * @param senderTag the tag with which this session sent the target, or 0 if it did not, or knows that it ran
+     */
     public CompletableFuture<Resolution> resolveTarget(int senderTag) {
         long targetId = cancel.targetRequestId();
         boolean isBounded = cancelled.reason() == Reason.UNKNOWN_TARGET

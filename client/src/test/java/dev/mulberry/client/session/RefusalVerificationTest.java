@@ -3,10 +3,13 @@ package dev.mulberry.client.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.model.MassCancel;
+import dev.mulberry.client.model.Order;
+import dev.mulberry.protocol.BooleanType;
 import dev.mulberry.protocol.EarlierCopy;
 import dev.mulberry.protocol.QueryRejectedEncoder;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.RequestIdQueryDecoder;
+import dev.mulberry.protocol.RequestIdStatusEncoder;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,6 +17,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The check for an earlier copy adds no load to an overloaded site, ends in bounded time, and never guesses. */
 class RefusalVerificationTest extends SessionFixture {
+    private long lastQueryId;
+
     @ParameterizedTest
     @CsvSource({"NONE, OVERLOADED 1", "UNKNOWN, OUTCOME_UNKNOWN 1"})
     void aRefusalThatTheNodeHasCheckedIsReportedWithoutAQuery(EarlierCopy earlierCopy, String expectedEvent) {
@@ -79,6 +84,39 @@ class RefusalVerificationTest extends SessionFixture {
         advanceMillis(10);
 
         assertEvents("OUTCOME_UNKNOWN 1");
+    }
+
+    @Test
+    void anUnansweredQueryDoesNotFollowTheSessionToAnotherSite() {
+        startVerification();
+        site = new FakeSite(1);
+        core.moveToSite(site, MovePolicy.ACCEPT_OLDER_STATE);
+        advanceMillis(10);
+
+        assertEvents("OUTCOME_UNKNOWN 1");
+        assertThat(site.getActive().templateIds).doesNotContain(RequestIdQueryDecoder.TEMPLATE_ID);
+    }
+
+    @Test
+    void aResendDuringTheQueryMakesTheRefusalUnknown() {
+        startVerification();
+        core.resendRequest(Order.buy(1, BOND, 100, 10));
+        site.getActive()
+                .sendMessage(
+                        new RequestIdStatusEncoder(),
+                        status -> status.queryId(lastQueryId).mayHaveRun(BooleanType.FALSE));
+        advanceMillis(10);
+
+        assertEvents("OUTCOME_UNKNOWN 1");
+    }
+
+    private void startVerification() {
+        site.requestIdQueryHandler = queryId -> lastQueryId = queryId;
+        startSession(OPTIONS);
+        sendOrder(1);
+        site.getActive().sendRejection(1, Reason.RATE_LIMIT);
+        advanceMillis(2);
+        assertEvents();
     }
 
     @Test
