@@ -23,3 +23,7 @@ fault, and `DeadlineScenarioTest` expects that. The changed start also shifted t
 samples (3.2 to 7.0 ms before its fills, 6.5 to 14.7 ms after) against a margin of 5 ms. It now compares medians, with the same margin.
 
 **Test.** `RestartedLeaderScenarioTest`. Its three one-site cases filled before the fix. `HaltChecker` no longer grants a site another 10 s when a node starts.
+
+Of 1,400 seeds after the fix, one failed: 42,203 on ee3f984c said that site b had imported an event before the disable that preceded it. I first suspected that
+a restarted sender declares no restrictions, but it sends nothing until it has data. The alarm was false. The checker sampled a site's data only at events, and site b lost power
+between proposing that import and committing it. `OperatorCommands` now records each version that a shard polls, and the seed passes with no other change.

@@ -85,7 +85,10 @@ public final class Simulation {
                 settings,
                 scheduler,
                 recorder,
-                shard -> List.of(checkers.createReplicaObserver(shard), haltChecker.createReplicaObserver(shard)));
+                shard -> List.of(
+                        checkers.createReplicaObserver(shard),
+                        haltChecker.createReplicaObserver(shard),
+                        getOperatorCommands().createReplicaObserver(shard)));
         checkers.setNodes(cluster::getNodes);
         cluster.setHostListener(new VerifiedMajorityChecker(cluster));
         referenceData = ReferenceData.createInitial(settings.getSiteCount(), SecretHash.hashSecret(Cluster.SECRET));

@@ -3,8 +3,11 @@ package dev.mulberry.simulator.check;
 import dev.mulberry.node.reference.Account;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.reference.RestrictionVersion;
+import dev.mulberry.node.runtime.Loop;
+import dev.mulberry.node.runtime.MessageHeaders;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.shard.Shard;
+import dev.mulberry.node.shard.ShardService;
 import dev.mulberry.simulator.check.OperatorCommand.Scope;
 import dev.mulberry.simulator.check.TimestampChecker.ViewKey;
 import dev.mulberry.simulator.runtime.Scheduler;
@@ -52,6 +55,28 @@ public final class OperatorCommands {
                                 site, scope, id, hasId, scheduler.getWallNanos(), data.getRestrictionVersion())));
         attempt.ifPresent(changes::add);
         return hasSucceeded -> attempt.ifPresent(command -> recordOutcome(command, hasSucceeded));
+    }
+
+    /** Records each version on which a shard can act. Its node can lose power before the shard applies any event. */
+    public ShardService createReplicaObserver(Shard shard) {
+        return new ShardService() {
+            private long recordedVersion;
+
+            @Override
+            public int getSchemaId() {
+                return MessageHeaders.NO_SCHEMA;
+            }
+
+            @Override
+            public long poll(long nowNanos) {
+                ReferenceData data = shard.getNodeContext().getReferenceData();
+                if (data.getVersion() != recordedVersion) {
+                    recordedVersion = data.getVersion();
+                    recordData(shard.getNodeContext().getSite(), data);
+                }
+                return Loop.NO_DEADLINE;
+            }
+        };
     }
 
     /** Sees each event's replica before the checkers do. */

@@ -122,6 +122,25 @@ class PartitionedDealerScenarioTest extends Scenario {
         assertThat(readPendingSites(amendId)).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repriceThatWasLostWithItsSiteIsNeverReportedAsFinal(boolean isReplaced) {
+        SimulatedClient dealerAtA = dealer;
+        dealer = connectDealer("c");
+        EventId amendId = repriceDuringPartition();
+        destroySite("c");
+        simulation.awaitResult(simulation.getOperator("a").retireSite("c"));
+        if (isReplaced) {
+            simulation.getNetwork().healAll();
+            simulation.replaceSite("c");
+            simulation.awaitResult(simulation.getOperator("a").joinSite("c"));
+        }
+        runForMillis(10_000);
+
+        assertThatThrownBy(() -> simulation.awaitResult(dealerAtA.sendQuery(Queries.readPendingSites(amendId))))
+                .hasMessageContaining("HISTORY_LOST");
+    }
+
     @Test
     void dealerIsToldOfAReplacementSite() {
         List<String> notices = recordReachabilityNotices();
