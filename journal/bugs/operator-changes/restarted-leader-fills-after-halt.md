@@ -22,7 +22,7 @@ If the lease expires first, the wait ends once the lease's halt is applied, so t
 fault, and `DeadlineScenarioTest` expects that. The changed start also shifted the simulator's random latencies, which showed that `RequestStatusScenarioTest` compared two single
 samples (3.2 to 7.0 ms before its fills, 6.5 to 14.7 ms after) against a margin of 5 ms. It now compares medians, with the same margin.
 
-**Test.** `RestartedLeaderScenarioTest`. Its three one-site cases filled before the fix. `HaltChecker` no longer grants a site another 10 s when a node starts.
+**Test.** `ControlLeaseScenarioTest.reportedChangeHoldsUnderARestartedLeader`. Its three one-site cases filled before the fix. `HaltChecker` no longer grants a site another 10 s when a node starts.
 
 Of 1,400 seeds after the fix, one failed: 42,203 on ee3f984c said that site b had imported an event before the disable that preceded it. I first suspected that
 a restarted sender declares no restrictions, but it sends nothing until it has data. The alarm was false. The checker sampled a site's data only at events, and site b lost power

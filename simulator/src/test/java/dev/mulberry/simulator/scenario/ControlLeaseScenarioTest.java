@@ -29,11 +29,13 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A halt works whenever a site can fill. Site a has six nodes, and the replicas of shard 3 are a4, a5 and a6. */
 class ControlLeaseScenarioTest extends Scenario {
     private static final int SHARD_ID = 3;
+    private static final String REPLICA_NAMES = "a4 a5 a6";
     private static final long LEASE_MILLIS = ControlLease.DURATION.toMillis();
 
     private Instrument instrument;
@@ -182,6 +184,52 @@ class ControlLeaseScenarioTest extends Scenario {
         assertThat(listEvents("a", EventType.TRADING_HALTED)).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, halt, resume", "3, halt, resume", "1, close, resume", "1, accounts.disable, accounts.enable"})
+    void reportedChangeHoldsUnderARestartedLeader(int siteCount, String command, String reverseCommand) {
+        startSites(siteCount);
+        String argument =
+                command.equals("accounts.disable") ? trader.getAccount().name() : "";
+        Fault shardOutage = dropMessages(Links.around(REPLICA_NAMES)
+                .or(Links.between("a4", "a5 a6"))
+                .or(Links.between("a5", "a6"))
+                .and(message -> message.getSchemaId() == RaftGroup.SCHEMA_ID
+                        && Address.getRole(message.destination()) == LoopRole.SHARD));
+        runForMillis(3000);
+        ChangeResult result = ControlJson.decodeValue(runCommand("a", command, argument), ChangeResult.class);
+        assertThat(result.pendingNodes()).isEmpty();
+        assertThat(result.pendingSites()).isEmpty();
+
+        Fault controlOutage = restartReplicasWithoutControlMessages();
+        shardOutage.heal();
+        simulation.awaitLeader("a", SHARD_ID);
+        runForMillis(2000);
+        TrackedRequest<Order> order = sendOrder();
+        runForMillis(1000);
+        controlOutage.heal();
+        simulation.awaitReadiness();
+
+        assertThat(awaitFilledQuantity(order)).isZero();
+        assertThat(buyOne()).isZero();
+        runCommand("a", reverseCommand, argument);
+        assertThat(buyOne()).isOne();
+    }
+
+    @Test
+    void restartedLeaderThatNeverHearsItsControlLeaderLogsAHaltAndItsCancels() {
+        startSites(1);
+        Fault controlOutage = restartReplicasWithoutControlMessages();
+        simulation.awaitLeader("a", SHARD_ID);
+        runForMillis(2000);
+        dealer.cancel(posting);
+        runForMillis(LEASE_MILLIS);
+
+        assertThat(listShardEventTypes()).contains(EventType.TRADING_HALTED, EventType.CANCELLED);
+        controlOutage.heal();
+        runForMillis(3000);
+        assertThat(listShardEventTypes()).contains(EventType.TRADING_RESUMED);
+    }
+
     private void startSites(int siteCount) {
         ClusterSettings settings = ClusterSettings.DEFAULT.withShardCount(SHARD_ID + 1);
         startCluster(new Simulation(
@@ -197,8 +245,29 @@ class ControlLeaseScenarioTest extends Scenario {
         Stream.of(names).forEach(name -> getNode(name).kill());
     }
 
+    private Fault restartReplicasWithoutControlMessages() {
+        for (String name : REPLICA_NAMES.split(" ", -1)) {
+            getNode(name).kill();
+            getNode(name).start();
+        }
+        return dropMessages(Links.around(REPLICA_NAMES)
+                .and(message -> Address.getRole(message.destination()) == LoopRole.CONTROL
+                        && (message.getSchemaId() == RaftGroup.SCHEMA_ID
+                                || message.getSchemaId() == ChangeLogHeadDecoder.SCHEMA_ID)));
+    }
+
+    private TrackedRequest<Order> sendOrder() {
+        return trader.send(id -> Order.buy(id, instrument, SimulatedClient.DEFAULT_PRICE, 1));
+    }
+
+    private List<EventType> listShardEventTypes() {
+        return listEvents("a").stream()
+                .map(committed -> committed.event().getType())
+                .toList();
+    }
+
     private long buyOne() {
-        return awaitFilledQuantity(trader.send(id -> Order.buy(id, instrument, SimulatedClient.DEFAULT_PRICE, 1)));
+        return awaitFilledQuantity(sendOrder());
     }
 
     private ChangeResult tryHalt(String site) {
