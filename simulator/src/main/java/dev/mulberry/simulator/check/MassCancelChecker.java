@@ -6,6 +6,7 @@ import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.simulator.check.MassCancelModel.Scope;
 import dev.mulberry.simulator.check.MassCancelModel.Start;
@@ -26,7 +27,7 @@ import java.util.stream.Stream;
  *
  * <ul>
  *   <li>Complete: a site that has a mass cancel fills nothing whose own site had not received it, and stops such a posting at its import.
- *   <li>Sparing: a mass cancel ends nothing that a site accepted after receiving it.
+ *   <li>Sparing: a mass cancel ends nothing that a site accepted after receiving it, or that its own session sent after it.
  *   <li>Converged: after the heal, nothing is live that a surviving mass cancel must end.
  *   <li>Withdrawn: what a session sent before a mass cancel neither starts nor fills at a site that has accepted that mass cancel from it,
  *       and is not live anywhere after the heal.
@@ -39,6 +40,7 @@ final class MassCancelChecker {
     private final Map<Integer, List<Acceptance>> acceptancesByAccount = new HashMap<>();
     private final Set<RequestKey> massCancelRequests = new HashSet<>();
     private final Set<RequestKey> forgottenRequests = new HashSet<>();
+    private final Set<RequestKey> resentRequests = new HashSet<>();
     private final Set<RequestKey> liveRequests = new LinkedHashSet<>();
     private final MassCancelModel model;
     private final CommittedLogs logs;
@@ -54,6 +56,11 @@ final class MassCancelChecker {
         if (request instanceof MassCancel) {
             massCancelRequests.add(key);
         }
+    }
+
+    /** Records that another process has resent {@code request}. */
+    void recordResend(RequestKey request) {
+        resentRequests.add(request);
     }
 
     /** Records an answer. Only the session that first sent {@code massCancel} has named its earlier requests. */
@@ -175,6 +182,29 @@ final class MassCancelChecker {
                 "%s ends a request that follows that mass cancel, or is outside of its scope: %s",
                 committed,
                 start);
+        require(
+                !mustSpareInSession(cancel, target),
+                "%s ends a request that its session sent after that mass cancel: %s",
+                committed,
+                start);
+    }
+
+    /** A session repeats its mass cancels before its next request. Another process's copy of either has no such order. */
+    private boolean mustSpareInSession(RequestKey cancel, RequestKey target) {
+        Start start = model.findStart(target).orElseThrow();
+        return model.precedesInSession(cancel, target.requestId())
+                && !resentRequests.contains(target)
+                && model.findMassCancels(start)
+                        .filter(massCancel -> massCancel.id == cancel.requestId())
+                        .allMatch(massCancel -> !model.mayEndBeyondLimits(massCancel, start)
+                                && massCancel.copies.stream()
+                                        .map(CommittedEvent::event)
+                                        .allMatch(MassCancelChecker::hasSender));
+    }
+
+    private static boolean hasSender(Event copy) {
+        return copy.getType() == EventType.MASS_CANCEL_APPLIED
+                && copy.get(EventField.SENDER_ID) != Protocol.NO_SENDER_ID;
     }
 
     /** Returns the accepted mass cancels that the session of {@code request} sent after it, for the instrument of {@code committed}. */

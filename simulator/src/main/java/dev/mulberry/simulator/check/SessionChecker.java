@@ -112,6 +112,7 @@ public final class SessionChecker implements SessionListener {
     public ResendChecker trackResends(List<Request> requests) {
         for (Request request : requests) {
             recorder.recordOccurrence("resend.requests", accountId, request);
+            checkers.getMassCancelChecker().recordResend(new RequestKey(accountId, request.requestId()));
             checkers.getDeadlineChecker().clearExpiry(new RequestKey(accountId, request.requestId()));
         }
         resendCheckers.add(new ResendChecker(recorder, requests, request -> checkers.isRemembered(accountId, request)));

@@ -96,6 +96,17 @@ class MassCancelCheckerTest {
     }
 
     @Test
+    void cancelOfALaterPostingOfTheSameSessionIsCaughtUnlessAnotherProcessResentIt() {
+        logMassCancel(SITE_A, 1, SESSION, SESSION);
+        checker.recordSend(DEALER, Post.offer(POSTING_ID, BOND, 100, 10), SESSION);
+        logPosting(SITE_B);
+        assertThatThrownBy(() -> logCancel(1)).hasMessageContaining("its session sent after that mass cancel");
+
+        checker.recordResend(new RequestKey(DEALER, POSTING_ID));
+        logCancel(1);
+    }
+
+    @Test
     void laterMassCancelSupersedesOnlyCopiesOfItsSender() {
         logMassCancel(SITE_A, 1, SESSION, SESSION);
         logMassCancel(SITE_A, 2, SESSION + 1, SESSION + 1);
