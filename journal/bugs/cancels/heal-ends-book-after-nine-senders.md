@@ -29,3 +29,4 @@ indexes, and a session still takes one per scope. A cursor per scope and site ke
 A scan sends ahead the last 64 slots of a scope, which bounds its message. Both checkers have lost their excuse for a ninth sender.
 
 The same trace still ends the posting after 40,000 mass cancels without a sender in one partition, which is beyond the shard's bound. With a sender it stays.
+Random seeds now seldom fill a shard's slots, so the planted bug that forgot the overflow slots is gone. `MassCancelArrivalTest` fails on that bug.
