@@ -131,7 +131,6 @@ class RequestStatusScenarioTest extends Scenario {
         return postOffer(dealer, quantity);
     }
 
-    /** Cancels {@code posting}, and returns the nanoseconds that reading its fills then takes. */
     /** The simulated latencies are random, and single samples differ by up to 8 ms. */
     private long measureMedianResolution(SimulatedClient dealer) {
         long[] samplesNanos = LongStream.generate(() -> measureResolution(dealer, postWithClockId(dealer, 9), 0))
@@ -141,6 +140,7 @@ class RequestStatusScenarioTest extends Scenario {
         return samplesNanos[samplesNanos.length / 2];
     }
 
+    /** Cancels {@code posting}, and returns the nanoseconds that reading its fills then takes. */
     private long measureResolution(SimulatedClient dealer, TrackedRequest<Post> posting, long expectedQuantity) {
         TrackedRequest<Cancel> cancel = simulation.awaitOutcome(dealer.cancel(posting));
         Scheduler scheduler = simulation.getCluster().getScheduler();
