@@ -108,13 +108,16 @@
 ## fix
 
 - [A FIX book was older than the session's own report](fix/fix-book-older-than-report.md)
+- [A FIX cancel that named a refused replace left its order live](fix/fix-cancel-after-refused-replace.md)
 - [FIX cancels that never ran](fix/fix-cancels-that-never-ran.md)
+- [A FIX order for a bond future traded the bond](fix/fix-cfi-code-of-derivative.md)
 - [The FIX gateway accepted a database that had lost transactions](fix/fix-damaged-database-log.md)
 - [The FIX gateway used a damaged row of its database](fix/fix-damaged-database-row.md)
 - [The documented rule for PossResend dropped confirmations](fix/fix-discard-rule-drops-confirmations.md)
 - [The rejection of a duplicate named a live order](fix/fix-duplicate-rejection-names-live-order.md)
 - [A FIX session lost the fills after its first logon](fix/fix-first-logon-loses-fills.md)
 - [A message behind a gap ran without its lookup](fix/fix-gap-drops-abandoned-lookup.md)
+- [A gap fill discarded FIX cancels that had arrived](fix/fix-gap-fill-discards-cancel.md)
 - [A gap fill left a FIX client with a wrong book](fix/fix-gap-fill-hides-book.md)
 - [A hung gateway disk disabled cancel-on-disconnect](fix/fix-hung-disk-blocks-cancel-on-disconnect.md)
 - [An intact gateway directory of 0.5.0 was refused](fix/fix-intact-old-directory-is-refused.md)
@@ -132,6 +135,7 @@
 - [A trader's pending replace escaped a mass cancel](fix/fix-pending-replace-escapes-mass-cancel.md)
 - [A QuoteCancel was acknowledged while a rejected quote was live](fix/fix-quote-cancel-overtakes-rejected-quote.md)
 - [A quote traded after its cancel or its rejected replacement](fix/fix-quote-trades-after-cancel.md)
+- [A live quote's answer waited for a partition to heal](fix/fix-quote-waits-for-overtaking-cancel.md)
 - [One read error made an intact FIX directory unusable](fix/fix-read-error-counts-as-damage.md)
 - [An earlier fill reduced a refreshed quote](fix/fix-refreshed-quote-loses-size.md)
 - [Refused logons made QuickFIX C++ skip fills](fix/fix-refused-logon-skips-fills.md)
@@ -150,6 +154,7 @@
 - [A resent FIX order blocked its session](fix/fix-resent-order-blocks-session.md)
 - [A resent QuoteCancel with a reused QuoteID was dropped](fix/fix-resent-quote-cancel-is-dropped.md)
 - [A resent QuoteCancel ended later quotes](fix/fix-resent-quote-cancel.md)
+- [A resent quote with a reused QuoteID was ignored](fix/fix-resent-quote-with-reused-id.md)
 - [Three open gaps in the FIX gateway's checks after a restore](fix/fix-restore-check-gaps.md)
 - [A FIX gateway on a backup of its directory repeated fills and orders](fix/fix-restored-directory.md)
 - [Concurrent security lists exhausted the FIX gateway's heap](fix/fix-security-lists-exhaust-heap.md)
@@ -256,6 +261,7 @@
 - [A resent cancel got CANCEL_PENDING and no final report](requests/resent-cancel-ignores-its-end.md)
 - [A resent cancel never ended if only its final report was archived](requests/resent-cancel-with-archived-end.md)
 - [A resolution omitted the fills of a posting's earlier run at another site](requests/resolution-missed-an-earlier-run.md)
+- [Long searches starved an account's other sessions](requests/searches-starve-other-sessions.md)
 - [`cancelAndResolve` timed out on a long history](requests/slow-resolution.md)
 - [A repeat's answer "could not be read"](requests/unread-repeated-answer.md)
 
