@@ -5,9 +5,12 @@ import static dev.mulberry.engine.TestSite.INSTRUMENT;
 import static dev.mulberry.engine.TestSite.TRADER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A mass cancel ends its session's unanswered post at a cut-off site, although many cancels are waiting for that site. */
@@ -63,6 +66,33 @@ class WithdrawalLimitTest {
         }
 
         assertThat(site.refusals).isEmpty();
+    }
+
+    /** The table of eight requests cannot keep the tombstones, and an unstamped entry logs no pending cancel. */
+    @Test
+    void shardThatMayNotStampDefersOneWithdrawalPerTarget() {
+        int targetCount = 100;
+        TestVenue smallVenue = new TestVenue(site -> new EngineSettings(site, 3, 8, 8, 0, MAX_LIVE_ROWS));
+        TestSite site = smallVenue.getSite(0);
+        smallVenue.setIsolated(2, true);
+        site.stamping = false;
+        for (long massCancelId = MASS_CANCEL_ID; massCancelId < MASS_CANCEL_ID + 10; massCancelId++) {
+            for (int targetId = 1; targetId <= targetCount; targetId++) {
+                site.commit(site.commands.writeWithdrawal(
+                        DEALER, massCancelId, INSTRUMENT, targetId, /* atAllSites= */ true));
+            }
+            site.restartFromSnapshot();
+        }
+        site.cancel(TRADER, /* requestId= */ 2, /* targetRequestId= */ 1);
+        site.stamping = true;
+        smallVenue.advance(1000);
+
+        assertThat(site.refusals).isEmpty();
+        assertThat(site.findEvents(EventType.CANCEL_PENDING))
+                .filteredOn(event -> event.getAccountId() == DEALER)
+                .extracting(Event::getTargetRequestId)
+                .containsExactlyElementsOf(
+                        LongStream.rangeClosed(1, targetCount).boxed().toList());
     }
 
     private void sendRefusedWithdrawal() {

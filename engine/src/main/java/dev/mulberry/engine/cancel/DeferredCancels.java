@@ -26,6 +26,9 @@ public final class DeferredCancels {
     /** A copy of a mass cancel from any source. Kinds 1, 3, 5 and 6 belong to {@code Rules5MassCancels}. */
     public static final int KIND_MASS_CANCEL = 7;
 
+    /** The cancel of a request that a mass cancel names. Rules version 5 queues it as {@link #KIND_CANCEL}. */
+    public static final int KIND_WITHDRAWAL = 8;
+
     private static final int KIND = 0;
     private static final int ACCOUNT_ID = 1;
     private static final int REQUEST_ID = 2;
@@ -45,10 +48,14 @@ public final class DeferredCancels {
     /** An index of the mass cancels in {@link #queue}, by scope and request id. */
     private final KeyedRows massCancelIds;
 
+    /** An index of the rows of {@link #KIND_WITHDRAWAL}, by target. */
+    private final KeyedRows withdrawalTargets;
+
     public DeferredCancels(ShardState state) {
         StateStore store = state.store();
         queue = new RowQueue(store, "deferredCancels.queue", AGE_COLUMNS + DeferralAges.COLUMN_COUNT);
         massCancelIds = new KeyedRows(store, "deferredCancels.massCancelIds", KeyedRows.createLayout());
+        withdrawalTargets = new KeyedRows(store, "deferredCancels.withdrawalTargets", KeyedRows.createLayout());
         meter = store.getRowMeter();
         meter.addPool(queue, row -> queue.getInt(row, ACCOUNT_ID));
         capacity = state.settings().maxLiveRows();
@@ -73,6 +80,15 @@ public final class DeferredCancels {
 
     public void append(int kind, Request cancel) {
         ages.recordLocalAcceptance(appendRow(kind, cancel), cancel.ageMillis);
+        if (kind == KIND_WITHDRAWAL) {
+            withdrawalTargets.insertRow(
+                    RequestRows.packIds(cancel.accountId, cancel.instrumentId), cancel.targetRequestId);
+        }
+    }
+
+    /** Returns whether a withdrawal of the target of {@code cancel} is queued, for any mass cancel. */
+    public boolean containsWithdrawal(Request cancel) {
+        return findWithdrawalTarget(cancel) != NO_ROW;
     }
 
     /** Returns the row of {@code cancel}, which has no age. */
@@ -120,6 +136,8 @@ public final class DeferredCancels {
         loadRow(row, cancel);
         if (kind == KIND_MASS_CANCEL) {
             removeMassCancelId(cancel.accountId, cancel.requestId, cancel.instrumentId);
+        } else if (kind == KIND_WITHDRAWAL) {
+            withdrawalTargets.deleteRow(findWithdrawalTarget(cancel));
         }
         meter.addRows(cancel.accountId, -1);
         queue.removeHead();
@@ -139,6 +157,11 @@ public final class DeferredCancels {
         if (row != NO_ROW) {
             massCancelIds.deleteRow(row);
         }
+    }
+
+    private int findWithdrawalTarget(Request cancel) {
+        return withdrawalTargets.findRow(
+                RequestRows.packIds(cancel.accountId, cancel.instrumentId), cancel.targetRequestId);
     }
 
     private Request loadRow(int row, Request cancel) {

@@ -35,6 +35,9 @@ import org.agrona.DirectBuffer;
 public final class RequestIntake {
     private static final int WITHDRAWAL_RESERVE_RULES_VERSION = 5;
 
+    /** Under earlier rules, a shard that may not stamp queues a withdrawal again for each mass cancel that names it. */
+    private static final int SINGLE_DEFERRAL_RULES_VERSION = 6;
+
     /** Earlier rules ignore the timeout and the price protection of a repeat. */
     private static final int FULL_HASH_RULES_VERSION = 5;
 
@@ -212,6 +215,7 @@ public final class RequestIntake {
         int kind = lifecycle.getDeferredCancels().removeOldest(request);
         switch (kind) {
             case DeferredCancels.KIND_CANCEL -> runAcceptedCancel();
+            case DeferredCancels.KIND_WITHDRAWAL -> lifecycle.getCancels().startCancel(request);
             case DeferredCancels.KIND_REMOTE_CANCEL -> lifecycle.getCancels().runRemoteCancel(request);
             case DeferredCancels.KIND_MASS_CANCEL -> lifecycle.getMassCancels().logIfUnknown(request);
             case DeferredCancels.KIND_ACCOUNT_WITHDRAWAL ->
@@ -261,7 +265,8 @@ public final class RequestIntake {
         // table.
         int pendingRow = state.pending().findFirst(request.accountId, request.targetRequestId, request.instrumentId);
         boolean isWithdrawn =
-                hasReserve && pendingRow != NO_ROW && state.pending().isTombstone(pendingRow);
+                (hasReserve && pendingRow != NO_ROW && state.pending().isTombstone(pendingRow))
+                        || lifecycle.getDeferredCancels().containsWithdrawal(request);
         boolean mayBeElsewhere = atAllSites
                 && !isWithdrawn
                 && (status == RequestTable.Status.NEW
@@ -285,7 +290,8 @@ public final class RequestIntake {
             lifecycle.getCancels().startCancel(request);
         } else {
             lifecycle.getCancels().stopPostings(request);
-            deferCancel(DeferredCancels.KIND_CANCEL);
+            boolean defersOnce = state.controls().getRulesVersion() >= SINGLE_DEFERRAL_RULES_VERSION;
+            deferCancel(defersOnce ? DeferredCancels.KIND_WITHDRAWAL : DeferredCancels.KIND_CANCEL);
         }
     }
 
