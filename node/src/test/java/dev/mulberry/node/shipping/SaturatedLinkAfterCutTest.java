@@ -26,6 +26,8 @@ class SaturatedLinkAfterCutTest {
 
     @Test
     void backlogMovesToTheRelayWithoutACut() {
+        runLoad(15_000);
+
         assertLagIsBounded();
     }
 
@@ -37,12 +39,12 @@ class SaturatedLinkAfterCutTest {
         sites.network.isolateSite(B);
         runLoad(1_500);
         sites.network.healLinks();
+        runLoad(15_000);
 
         assertAll(() -> assertLagIsBounded());
     }
 
     private void assertLagIsBounded() {
-        runLoad(15_000);
         assertThat(sites.getEngine(A).getLastIndex(A) - sites.getEngine(B).getLastIndex(A))
                 .isLessThan(5_000 * ORDERS_PER_MILLISECOND);
     }

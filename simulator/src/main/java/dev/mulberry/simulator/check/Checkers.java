@@ -264,7 +264,7 @@ public final class Checkers {
                     .anyMatch(quota -> quota.accountId() == event.getAccountId()
                             && quota.requestId() == event.getRequestId()
                             && quota.state() != PostingState.CANCEL_PENDING
-                            && quota.state() != PostingState.SUSPENDED);
+                            && (quota.state() != PostingState.SUSPENDED || !logs.hasEventsOfEarlierRules()));
         }
 
         private TimestampChecker.ViewKey getViewKey() {

@@ -41,6 +41,7 @@ public final class CommittedLogs {
     private final int[] lostIncarnationCounts = new int[NodeId.MAX_SITE_COUNT];
 
     private final int[] incarnations = new int[NodeId.MAX_SITE_COUNT];
+    private int oldestRulesVersion = Integer.MAX_VALUE;
 
     /** Declares the current incarnation of {@code site} lost, which allows its unconfirmed events to disappear. */
     public void declareSiteLost(int site) {
@@ -59,6 +60,12 @@ public final class CommittedLogs {
 
     void recordRulesVersion(CommittedEvent event, int rulesVersion) {
         rulesVersionsById.put(event.id(), rulesVersion);
+        oldestRulesVersion = Math.min(oldestRulesVersion, rulesVersion);
+    }
+
+    /** Returns whether any site has logged an event under rules version 5 or earlier. */
+    boolean hasEventsOfEarlierRules() {
+        return oldestRulesVersion < SENDER_FIELDS_RULES_VERSION;
     }
 
     /** Returns whether the origin of {@code event} logged it under rules that drop the sender's tag. */

@@ -13,8 +13,10 @@ import dev.mulberry.protocol.TimeInForce;
 import dev.mulberry.simulator.runtime.Violation;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that each request runs at most once, at its own site, within its terms, and not at all if it was refused. */
@@ -42,6 +44,7 @@ final class RequestChecker {
     }
 
     private final Map<RequestKey, Execution> executions = new HashMap<>();
+    private final Set<RequestKey> cancelTargets = new HashSet<>();
     private final CommittedLogs logs;
 
     /** The requests and the targets of pending cancels so far, each of which can take an entry of a request table. */
@@ -66,7 +69,10 @@ final class RequestChecker {
 
     void checkCommit(CommittedEvent committed) {
         Event event = committed.event();
-        if (event.getType() == EventType.CANCEL_PENDING) {
+        // Rules version 5 takes an entry for each deferred withdrawal of a target.
+        if (event.getType() == EventType.CANCEL_PENDING
+                && (cancelTargets.add(new RequestKey(event.getAccountId(), event.getTargetRequestId()))
+                        || logs.hasEventsOfEarlierRules())) {
             entryCount++;
         }
         if (isStart(event)) {

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Some seconds of random faults under load, followed by the heal and the final verification. */
 record FaultRound(Simulation simulation, RandomWorkload workload, RandomChoices choices) {
@@ -39,9 +40,7 @@ record FaultRound(Simulation simulation, RandomWorkload workload, RandomChoices 
                         losesSite ? List.<FaultKind>of() : operatorFaults.listRestrictionKinds(),
                         List.of(
                                 new FaultKind("request_burst", this::sendBurst),
-                                new FaultKind(
-                                        "mass_cancel_flood",
-                                        () -> workload.sendMassCancelFlood() ? FaultKind.INSTANTANEOUS : null)))
+                                new FaultKind("mass_cancel_flood", this::sendMassCancelFlood)))
                 .flatMap(List::stream)
                 .map(this::addResend)
                 .toList();
@@ -84,6 +83,14 @@ record FaultRound(Simulation simulation, RandomWorkload workload, RandomChoices 
                         workload.resendRequests();
                     };
         });
+    }
+
+    private @Nullable Fault sendMassCancelFlood() {
+        if (choices.getRandom().nextInt(3) > 0) {
+            return null;
+        }
+        workload.sendMassCancelFlood();
+        return FaultKind.INSTANTANEOUS;
     }
 
     private Fault sendBurst() {

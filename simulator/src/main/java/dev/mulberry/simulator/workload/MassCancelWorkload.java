@@ -25,10 +25,7 @@ final class MassCancelWorkload {
     private static final int REPEATED_COUNT = 4;
 
     /** More than the ids that a simulated shard remembers. */
-    private static final int MASS_CANCELS_PER_FLOOD = 600;
-
-    /** Each flood evicts every earlier id. Dozens would only make the logs longer than the final verification allows for. */
-    private static final int MAX_FLOOD_COUNT = 3;
+    private static final int FLOOD_COUNT = 600;
 
     /** What the patterns need from the workload around them. */
     interface Trading {
@@ -45,7 +42,6 @@ final class MassCancelWorkload {
     private final RandomGenerator random;
     private final Trading trading;
     private final double patternProbability;
-    private int floodCount;
 
     MassCancelWorkload(Scheduler scheduler, List<SimulatedClient> clients, Trading trading) {
         this.scheduler = scheduler;
@@ -89,14 +85,10 @@ final class MassCancelWorkload {
         runSteps(steps.iterator(), MAX_GAPS_MILLIS[random.nextInt(MAX_GAPS_MILLIS.length)]);
     }
 
-    /** Makes the shard of {@code instrument} evict the ids of its earlier mass cancels. Returns false beyond {@link #MAX_FLOOD_COUNT}. */
-    boolean sendFlood(SimulatedClient client, Instrument instrument) {
-        if (++floodCount > MAX_FLOOD_COUNT) {
-            return false;
-        }
+    /** Makes the shard of {@code instrument} evict the ids of its earlier mass cancels. */
+    void sendFlood(SimulatedClient client, Instrument instrument) {
         Runnable step = () -> sendMassCancel(client, instrument);
-        runSteps(Collections.nCopies(MASS_CANCELS_PER_FLOOD, step).iterator(), /* maxGapMillis= */ 2);
-        return true;
+        runSteps(Collections.nCopies(FLOOD_COUNT, step).iterator(), /* maxGapMillis= */ 2);
     }
 
     private void sendMassCancel(SimulatedClient client, @Nullable Instrument scope) {

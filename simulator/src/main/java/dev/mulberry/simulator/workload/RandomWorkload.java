@@ -101,9 +101,9 @@ public final class RandomWorkload implements MassCancelWorkload.Trading {
         return isRunning;
     }
 
-    /** Has one client send more mass cancels than a shard remembers, and returns false if the seed has had enough floods. */
-    public boolean sendMassCancelFlood() {
-        return massCancels.sendFlood(clients.get(random.nextInt(clients.size())), instruments.getFirst());
+    /** Has one client send more mass cancels than a shard remembers. */
+    public void sendMassCancelFlood() {
+        massCancels.sendFlood(clients.get(random.nextInt(clients.size())), instruments.getFirst());
     }
 
     /** Sends {@code requestCount} requests at once. */
