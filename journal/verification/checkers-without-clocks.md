@@ -23,7 +23,7 @@ logged id cannot see that an id was ignored.
 
 | Gap | Shown by | Change |
 |---|---|---|
-| A site that forgets its overflow slots | The planted bug survived 600 seeds. The posting's own site cancels it a round trip later, and the importer seldom has quota | The posting must be stopped after the entry that imports it |
+| A site that forgets its overflow slots | The planted bug survived 600 seeds. The posting's own site cancels it a round trip later, and the importer seldom has quota | The posting must be stopped after the entry that imports it. That caught the bug in 249 seeds. Slots have [since lasted far longer](../bugs/cancels/heal-ends-book-after-nine-senders.md), so the planted bug is deleted; `MassCancelArrivalTest` fails with it |
 | A repeated close that ends a posting whose home holds all of it | A unit test that did not fire. That cancel has no `CANCEL_PENDING`, and the old checker had the same gap | `CANCELLED` is checked too |
 
 ## False alarms of the new rules
