@@ -50,4 +50,5 @@ logged id cannot see that an id was ignored.
 A flood of 600 mass cancels makes a shard evict ids, and names the session's uncertain requests 600 times. At first it could recur without limit. Two of about 4,000 seeds
 then missed the 20 s limit after the heal: one had 20,000 cancels, and the other 48 floods. With a longer limit they finished in 25.5 and 27.3 s, so they are cases of
 [the known limit of long runs](throttle-counted-reads.md). The limit stays. A seed now has at most three floods, since one evicts every earlier id. In the second seed the
-replacement's shard also changed its leader 35 times while it imported, which is not explained.
+replacement's shard also changed its leader 35 times while it imported, which is not explained. The bound on floods does not remove such failures: with it, seed 286 still
+missed the limit while a site was importing.
