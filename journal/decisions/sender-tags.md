@@ -37,7 +37,7 @@ request's id, not to the next event: an amend can first log the rejection of the
 - The end of a pending amend looks exactly like an amend that ran at once. The library remembers the foreign pending amends that it has
   seen. Storing the tag in the engine's pending row would be exact for a session that starts in between too, but changes the snapshot layout.
 - If the repeated first report has no tag, the reports that were skipped meanwhile were the request's own. The library sends one more copy to get them.
-- The application's resend after `OUTCOME_UNKNOWN` keeps the tag if it uses the same session.
+- The application's resend after `OUTCOME_UNKNOWN` keeps the tag if it uses the same session. A tester later found [five more gaps](../bugs/requests/gaps-in-sender-tags.md).
 
 ## Expiry
 

@@ -13,7 +13,8 @@ the code with it in mind.
 | `resend` of a request that the session still had open could end as rejected | The second handle was only joined to the first | It marks the open request, or the refusal that is being verified |
 | A logon answer that was read 30 s late moved `nextRequestId()` 30 s into the past, although the wall clock was right | The estimate was the lower bound alone | The clock keeps both bounds, and corrects only a wall clock that is outside them. An expiry still uses the lower one, which is the safe side |
 
-The simulator's colliding processes never resend, so they could not show the first gap.
+The simulator's colliding processes never resent, so they could not show the first gap. Half of them now have a request timeout of 200 ms, and resend.
+With the gap planted again, seed 156 was the first to fail: it needs a lost copy and then a refusal.
 
 ## Options for the mass cancel
 

@@ -58,6 +58,7 @@ public final class CollisionChecker {
     public final class Sender implements SessionListener {
         private LongPredicate isAwaitingStart = _ -> true;
         private int senderTag;
+        private Runnable unknownOutcomeHandler = () -> {};
         private boolean hasEnded;
         private @Nullable Reason rejection;
 
@@ -69,6 +70,12 @@ public final class CollisionChecker {
         public void recordSend(int senderTag, LongPredicate isAwaitingStart) {
             this.senderTag = senderTag;
             this.isAwaitingStart = isAwaitingStart;
+            hasEnded = false;
+        }
+
+        /** Calls {@code handler} after each {@code OUTCOME_UNKNOWN}, unless a resend could reach the replacement of a lost site. */
+        public void setUnknownOutcomeHandler(Runnable handler) {
+            unknownOutcomeHandler = handler;
         }
 
         @Override
@@ -98,6 +105,8 @@ public final class CollisionChecker {
             if (!hasEnded && reason != Reason.OUTCOME_UNKNOWN) {
                 rejection = reason;
                 checkRejection();
+            } else if (!hasEnded && !tracked.mayHaveReachedLostSite()) {
+                unknownOutcomeHandler.run();
             }
             hasEnded = true;
         }

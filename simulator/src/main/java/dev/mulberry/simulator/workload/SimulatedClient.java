@@ -52,6 +52,11 @@ public final class SimulatedClient {
     /** The default of the client library. */
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
+    /** Ends within most faults, so that colliding processes resend after {@code OUTCOME_UNKNOWN}. */
+    private static final Duration SHORT_REQUEST_TIMEOUT = Duration.ofMillis(200);
+
+    private static final double COLLISION_RESEND_PROBABILITY = 0.9;
+
     private final ApplicationStore store = new ApplicationStore();
     private final Cluster cluster;
     private final Account account;
@@ -180,7 +185,18 @@ public final class SimulatedClient {
         List<SessionDriver> sessions = new ArrayList<>();
         for (Request request : requests) {
             CollisionChecker.Sender sender = collisionChecker.addSender();
-            SessionDriver session = new SessionDriver(cluster, site, account.name(), sender);
+            Duration timeout = scheduler.getRandom().nextBoolean() ? REQUEST_TIMEOUT : SHORT_REQUEST_TIMEOUT;
+            SessionDriver session = new SessionDriver(
+                    cluster,
+                    site,
+                    SessionOptions.of(account.name(), Cluster.SECRET).withRequestTimeout(timeout),
+                    sender);
+            sender.setUnknownOutcomeHandler(() -> scheduler.schedule(Duration.ZERO, () -> {
+                if (!session.isClosed() && scheduler.getRandom().nextDouble() < COLLISION_RESEND_PROBABILITY) {
+                    sender.recordSend(session.getSenderTag(), session::isAwaitingStart);
+                    session.resendRequest(request);
+                }
+            }));
             scheduler.schedule(Duration.ofNanos(scheduler.getRandom().nextLong(maxGap.toNanos())), () -> {
                 sender.recordSend(session.getSenderTag(), session::isAwaitingStart);
                 session.sendNewRequest(request);
