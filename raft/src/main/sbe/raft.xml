@@ -36,6 +36,7 @@
       <choice name="witnessed" description="In a response: witnessedIndex and witnessedTerm are valid">4</choice>
       <choice name="verified" description="In a response: the sender's disk is known to be no old copy">5</choice>
       <choice name="blocked" description="In a request to a voter: the sender waits for an operator">6</choice>
+      <choice name="bootstrapped" description="In a response: the sender's disk is a new bootstrap. In a request: the group is new too">7</choice>
     </set>
   </types>
 

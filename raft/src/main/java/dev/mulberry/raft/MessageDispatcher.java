@@ -175,6 +175,9 @@ final class MessageDispatcher {
         if (request.flags().rollbackPossible()) {
             state.recovery.setRollbackPossible(true);
         }
+        if (request.flags().bootstrapped()) {
+            state.recovery.confirmBootstrap();
+        }
         // No election will contact a voter with an empty log, which must also show that it waits.
         if (request.flags().blocked() && state.getRole() instanceof Recovering recovering) {
             recovering.onContact(senderId);
@@ -219,6 +222,7 @@ final class MessageDispatcher {
                     flags.logLost(),
                     flags.rollbackPossible(),
                     flags.verified(),
+                    flags.bootstrapped(),
                     flags.witnessed() ? new EntryId(response.witnessedTerm(), response.witnessedIndex()) : null,
                     response.witnessId());
             survey.onAnswer(senderId, response.nonce(), answer);

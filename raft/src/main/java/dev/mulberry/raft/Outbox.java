@@ -115,10 +115,17 @@ final class Outbox {
     }
 
     void sendRecoveryRequest(int nodeId, long nonce) {
-        sendRecoveryRequest(nodeId, nonce, /* attested= */ false, /* lossAccepted= */ false, /* blocked= */ false);
+        sendRecoveryRequest(
+                nodeId,
+                nonce,
+                /* attested= */ false,
+                /* lossAccepted= */ false,
+                /* blocked= */ false,
+                /* groupNew= */ false);
     }
 
-    void sendRecoveryRequest(int nodeId, long nonce, boolean attested, boolean lossAccepted, boolean blocked) {
+    void sendRecoveryRequest(
+            int nodeId, long nonce, boolean attested, boolean lossAccepted, boolean blocked, boolean groupNew) {
         RecoveryRequestEncoder request = new RecoveryRequestEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .nonce(nonce)
@@ -127,7 +134,8 @@ final class Outbox {
                 .clear()
                 .attested(attested)
                 .rollbackPossible(lossAccepted)
-                .blocked(blocked);
+                .blocked(blocked)
+                .bootstrapped(groupNew);
         sendMessage(nodeId, request.limit());
     }
 
@@ -148,6 +156,7 @@ final class Outbox {
                 .witnessed(bound != null)
                 .logLost(recovery.isLogLost())
                 .verified(recovery.isDiskVerified())
+                .bootstrapped(recovery.isDiskBootstrapped())
                 .rollbackPossible(recovery.isRollbackPossible());
         byte[] prefix = state.persistent.describeDurablePrefix().toBytes();
         sendMessage(nodeId, response.putDurablePrefix(prefix, 0, prefix.length).limit());

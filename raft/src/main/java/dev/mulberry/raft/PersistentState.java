@@ -20,7 +20,8 @@ import org.agrona.collections.LongArrayQueue;
  * entry of its term, so a durable entry implies a durable term.
  */
 final class PersistentState {
-    private static final long BOOTSTRAP_TERM = 1;
+    static final long BOOTSTRAP_TERM = 1;
+
     private static final long UNWRITTEN = Long.MAX_VALUE;
 
     private final RaftHost host;

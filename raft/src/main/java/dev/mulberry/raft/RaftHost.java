@@ -26,11 +26,14 @@ public interface RaftHost {
 
     /**
      * Returns the last value of {@link #setDiskVerified}, also of an earlier process, but false unless the host can
-     * prove that the log has lost no durable record since. The voters of a new group start with true.
+     * prove that the log has lost no durable record since.
      */
     boolean isDiskVerified();
 
-    /** Reports that this replica has recovered or was attested (true), or that it has dropped its log (false). */
+    /** Like {@link #isDiskVerified}, for a log that began with a bootstrap and has had no call of {@link #setDiskVerified}. */
+    boolean isDiskBootstrapped();
+
+    /** Reports that this replica has recovered, was attested or has founded its group (true), or that it has dropped its log (false). */
     void setDiskVerified(boolean isVerified);
 
     /** Returns every node that could hold a replica of the group. */

@@ -16,5 +16,6 @@ record RecoveryAnswer(
         boolean logLost,
         boolean rollbackPossible,
         boolean verified,
+        boolean bootstrapped,
         @Nullable EntryId witnessedPosition,
         int witnessId) {}

@@ -79,6 +79,18 @@ final class RecoveryState {
         return isRecovered() || attested || (host.isDiskVerified() && !isLogLost());
     }
 
+    /** Returns whether the log is a bootstrap that is not yet known to belong to a new group. */
+    boolean isDiskBootstrapped() {
+        return !isDiskVerified() && host.isDiskBootstrapped() && !isLogLost();
+    }
+
+    /** Reports that a voter has found the group new, so that a bootstrap here has replaced no earlier log. */
+    void confirmBootstrap() {
+        if (isDiskBootstrapped()) {
+            host.setDiskVerified(true);
+        }
+    }
+
     private boolean isFloorDurable() {
         return reachesFloor(log.getPosition(persistent.getDurableIndex()));
     }

@@ -22,6 +22,9 @@ import java.util.Set;
  *       previous round, which proves an instant at which all of those incarnations existed.
  * </ul>
  *
+ * <p>A bootstrapped disk counts as verified only while no voter's log shows a leader, because it may otherwise have replaced
+ * a lost disk. The round after that finding confirms every bootstrap, and so precedes the group's first leader.
+ *
  * <p>Failing both, the answer of this replica's witness suffices among three or four voters, and so do those of two
  * voters of four that are each other's witness. See {@link WitnessRegistration}.
  *
@@ -53,6 +56,7 @@ final class RecoverySurvey {
     private int resendCount;
     private long attestationDeadlineNanos = RaftGroup.NO_DEADLINE;
     private boolean asksNonVoters = true;
+    private boolean confirmsBootstraps;
     private WaitReason waitReason = WaitReason.RECOVERY_ANSWERS;
     private boolean complete;
 
@@ -172,7 +176,12 @@ final class RecoverySurvey {
 
     private void sendRequest(int nodeId) {
         state.outbox.sendRecoveryRequest(
-                nodeId, nonce, isAttested(), isLossAccepted(), waitReason != WaitReason.RECOVERY_ANSWERS);
+                nodeId,
+                nonce,
+                isAttested(),
+                isLossAccepted(),
+                waitReason != WaitReason.RECOVERY_ANSWERS,
+                confirmsBootstraps && isGroupNew());
     }
 
     private void evaluateRound() {
@@ -188,6 +197,7 @@ final class RecoverySurvey {
             if (getOtherVoters().stream().allMatch(this::hasSameIncarnation)) {
                 completeSurvey();
             } else {
+                confirmsBootstraps = true;
                 startRound();
             }
         }
@@ -195,17 +205,27 @@ final class RecoverySurvey {
 
     /** Returns what the voters' disks need from an operator, or {@code RECOVERY_ANSWERS} if a majority is verified. */
     private WaitReason evaluateDisks(List<RecoveryAnswer> otherAnswers, Configuration configuration) {
-        boolean isVerified = state.recovery.isDiskVerified();
-        long verifiedCount =
-                otherAnswers.stream().filter(RecoveryAnswer::verified).count() + (isVerified ? 1 : 0);
+        boolean isVerified = state.recovery.isDiskVerified() || (isGroupNew() && state.recovery.isDiskBootstrapped());
+        long verifiedCount = otherAnswers.stream().filter(this::isDiskVerified).count() + (isVerified ? 1 : 0);
         if (verifiedCount >= configuration.getMajorityCount()) {
             return WaitReason.RECOVERY_ANSWERS;
         }
+        if (!isVerified && state.recovery.isDiskBootstrapped()) {
+            state.recovery.markLogDamaged();
+        }
         long usableCount = otherAnswers.stream()
-                        .filter(answer -> answer.verified() || !answer.logLost())
+                        .filter(answer -> isDiskVerified(answer) || !(answer.logLost() || answer.bootstrapped()))
                         .count()
                 + (isVerified || !state.recovery.isLogLost() ? 1 : 0);
         return usableCount >= configuration.getMajorityCount() ? WaitReason.VERIFICATION : WaitReason.ATTESTATION;
+    }
+
+    private boolean isDiskVerified(RecoveryAnswer answer) {
+        return answer.verified() || (isGroupNew() && answer.bootstrapped());
+    }
+
+    private boolean isGroupNew() {
+        return newestPrefix.term() <= PersistentState.BOOTSTRAP_TERM;
     }
 
     private void askNonVoters() {

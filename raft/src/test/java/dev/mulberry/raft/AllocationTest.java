@@ -81,6 +81,11 @@ class AllocationTest {
         }
 
         @Override
+        public boolean isDiskBootstrapped() {
+            return false;
+        }
+
+        @Override
         public void setDiskVerified(boolean isVerified) {}
 
         @Override

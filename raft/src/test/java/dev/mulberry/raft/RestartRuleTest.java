@@ -117,6 +117,20 @@ class RestartRuleTest {
     }
 
     @Test
+    void founderThatMissedTheFirstElectionCountsAsVerified() {
+        cluster = new TestCluster(1, RaftSettings.DEFAULTS.divideSizes(256), 3, 3);
+        cluster.dropMessages(
+                message -> message.senderId() == 3 && message.hasTemplate(RecoveryRequestDecoder.TEMPLATE_ID));
+        long commandId = cluster.commitCommand();
+        assertThat(getNode(3).getStatus().lastIndex()).isEqualTo(1);
+
+        restartAllNodes();
+        getNode(1).reboot();
+
+        assertSurvivesHeal(commandId);
+    }
+
+    @Test
     void oldDiskDoesNotVoteTwiceInATerm() {
         TestDisk oldDisk = getNode(1).disk.copyDurable();
         cluster.dropMessages(message -> message.senderId() == 2 && message.hasTemplate(AppendDecoder.TEMPLATE_ID));

@@ -18,7 +18,9 @@ final class TestNode implements RaftHost {
     RaftGroup group;
 
     /** The continuity record's flag, which lasts until a reboot or a change of disk. */
-    boolean diskVerified = true;
+    boolean diskVerified;
+
+    boolean diskBootstrapped = true;
 
     boolean applyPaused;
 
@@ -95,12 +97,13 @@ final class TestNode implements RaftHost {
     void restartOn(TestDisk newDisk) {
         cutPower();
         diskVerified &= newDisk.equals(disk);
+        diskBootstrapped &= newDisk.equals(disk);
         disk = newDisk;
         start();
     }
 
     void reboot() {
-        diskVerified = false;
+        setDiskVerified(false);
         restartOn(disk);
     }
 
@@ -144,8 +147,14 @@ final class TestNode implements RaftHost {
     }
 
     @Override
+    public boolean isDiskBootstrapped() {
+        return diskBootstrapped;
+    }
+
+    @Override
     public void setDiskVerified(boolean isVerified) {
         diskVerified = isVerified;
+        diskBootstrapped = false;
     }
 
     @Override

@@ -77,8 +77,7 @@ public final class Replica implements ApplyScheduler.Backlog {
         this.maxRoundBytes = node.getSettings().scaleSize(MAX_ROUND_BYTES, 1);
 
         this.stateMachine = stateMachine;
-        this.snapshotFile =
-                new SnapshotFile(group, host.getStorage().getSnapshots(), loop.getSnapshotExecutor(), stateMachine);
+        this.snapshotFile = new SnapshotFile(group, host.getStorage(), loop.getSnapshotExecutor(), stateMachine);
 
         SnapshotMetadata metadata = loadSnapshot();
         List<IndexAndHash> positions = stateMachine.getHistoryPositions();
@@ -161,6 +160,10 @@ public final class Replica implements ApplyScheduler.Backlog {
 
     boolean hasUnreadableSnapshot() {
         return snapshotFile.isUnreadable();
+    }
+
+    long getSnapshotIndex() {
+        return snapshotFile.getDurableIndex();
     }
 
     boolean needsCheckpoint() {
@@ -428,6 +431,11 @@ public final class Replica implements ApplyScheduler.Backlog {
         @Override
         public boolean isDiskVerified() {
             return host.getStorage().getContinuity().isVerified(group);
+        }
+
+        @Override
+        public boolean isDiskBootstrapped() {
+            return host.getStorage().getContinuity().isBootstrapped(group);
         }
 
         @Override

@@ -77,7 +77,7 @@ public final class ReplicaStorage {
             }
             // A new lineage starts here, whatever the host has recorded for an earlier directory.
             continuity.attachLog(fileSystem, log);
-            Arrays.stream(topology.getGroups()).forEach(group -> continuity.setVerified(group, true));
+            Arrays.stream(topology.getGroups()).forEach(continuity::markBootstrapped);
         }
     }
 
@@ -139,8 +139,10 @@ public final class ReplicaStorage {
         List<Integer> lostGroups = new ArrayList<>();
         replicasByGroup.forEach((group, replica) -> {
             // Every checkpoint writes a record before its snapshot, so a snapshot without records has lost its log.
-            boolean isLost =
-                    log.wasDamaged() || damagedSnapshotGroups.contains(group) || !replayedGroups.contains(group);
+            boolean isLost = log.wasDamaged()
+                    || damagedSnapshotGroups.contains(group)
+                    || !replayedGroups.contains(group)
+                    || hasOutdatedSnapshot(replica);
             // An empty log counts as lost without a record, but a damaged one can yield entries at the next start, from
             // older segments.
             if (isLost
@@ -161,6 +163,25 @@ public final class ReplicaStorage {
         for (int group : damagedSnapshotGroups) {
             snapshots.delete(group);
         }
+        replicasByGroup.forEach((group, replica) -> {
+            if (!replica.hasUnreadableSnapshot()) {
+                continuity.setSnapshotIndex(group, replica.getSnapshotIndex());
+            }
+        });
+    }
+
+    /** Replay skips the records that do not continue an outdated snapshot, so the log would look intact. */
+    private boolean hasOutdatedSnapshot(Replica replica) {
+        long recordedIndex = continuity.getSnapshotIndex(replica.getGroup());
+        boolean isOutdated = !replica.hasUnreadableSnapshot() && replica.getSnapshotIndex() < recordedIndex;
+        if (isOutdated) {
+            LOGGER.warn(
+                    "Group {} has a snapshot at index {}, but this host wrote one at {}: the file is missing or an old copy",
+                    replica.getGroup(),
+                    replica.getSnapshotIndex(),
+                    recordedIndex);
+        }
+        return isOutdated;
     }
 
     private void replayRecord(int group, DirectBuffer buffer, int offset, int length) throws IOException {

@@ -1,5 +1,6 @@
 package dev.mulberry.node.replica;
 
+import dev.mulberry.node.recovery.ContinuityRecord;
 import dev.mulberry.raft.SnapshotMetadata;
 import dev.mulberry.storage.BackgroundExecutor;
 import dev.mulberry.storage.CorruptDataException;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotFile {
     private final int group;
     private final SnapshotStore store;
+    private final ContinuityRecord continuity;
     private final BackgroundExecutor executor;
     private final ReplicatedStateMachine stateMachine;
     private long submittedIndex;
@@ -24,9 +26,10 @@ final class SnapshotFile {
     private int deletionCount;
     private boolean isUnreadable;
 
-    SnapshotFile(int group, SnapshotStore store, BackgroundExecutor executor, ReplicatedStateMachine stateMachine) {
+    SnapshotFile(int group, ReplicaStorage storage, BackgroundExecutor executor, ReplicatedStateMachine stateMachine) {
         this.group = group;
-        this.store = store;
+        this.store = storage.getSnapshots();
+        this.continuity = storage.getContinuity();
         this.executor = executor;
         this.stateMachine = stateMachine;
     }
@@ -53,7 +56,12 @@ final class SnapshotFile {
     void deleteIfUnreadable() {
         if (isUnreadable) {
             isUnreadable = false;
-            executor.execute(() -> store.deleteCurrent(group), () -> {});
+            executor.execute(
+                    () -> {
+                        continuity.setSnapshotIndex(group, 0);
+                        store.deleteCurrent(group);
+                    },
+                    () -> {});
         }
     }
 
@@ -109,7 +117,12 @@ final class SnapshotFile {
     void delete() {
         deletionCount++;
         submittedIndex = 0;
-        executor.execute(() -> store.delete(group), () -> durableIndex = 0);
+        executor.execute(
+                () -> {
+                    continuity.setSnapshotIndex(group, 0);
+                    store.delete(group);
+                },
+                () -> durableIndex = 0);
     }
 
     private void replaceFile(long index, BackgroundExecutor.Action write, Runnable onDurable) {
@@ -120,7 +133,11 @@ final class SnapshotFile {
         }
         submittedIndex = index;
         isUnreadable = false;
-        executor.execute(write, () -> {
+        BackgroundExecutor.Action recordedWrite = () -> {
+            write.run();
+            continuity.setSnapshotIndex(group, index);
+        };
+        executor.execute(recordedWrite, () -> {
             durableIndex = index;
             onDurable.run();
         });

@@ -55,6 +55,41 @@ class ContinuityRecordTest {
     }
 
     @Test
+    void olderCopyCountsAsDamagedAtEachRestoreAndTheCurrentDiskDoesNot() throws IOException {
+        MemoryFileSystem backup = disk.copy();
+        writeBatch(() -> {});
+        log.syncBatch();
+
+        for (int restoreCount = 0; restoreCount < 100; restoreCount++) {
+            assertThat(openLog(backup.copy(), record).wasDamaged()).isTrue();
+        }
+
+        assertThat(openLog(disk, record).wasDamaged()).isFalse();
+        assertThat(record.isVerified(GROUP)).isFalse();
+    }
+
+    @Test
+    void olderCopyCountsAsDamagedAfterAStartOnAnEmptyDisk() throws IOException {
+        MemoryFileSystem backup = disk.copy();
+        writeBatch(() -> {});
+        log.syncBatch();
+        openLog(new MemoryFileSystem(), record);
+
+        assertThat(openLog(backup, record).wasDamaged()).isTrue();
+    }
+
+    @Test
+    void olderCopyCountsAsDamagedIfTheCurrentDiskHasStartedSinceTheReboot() throws IOException {
+        MemoryFileSystem backup = disk.copy();
+        writeBatch(() -> {});
+        log.syncBatch();
+        ContinuityRecord recordAfterReboot = ContinuityRecord.createInMemory(random);
+        openLog(disk, recordAfterReboot);
+
+        assertThat(openLog(backup, recordAfterReboot).wasDamaged()).isTrue();
+    }
+
+    @Test
     void copyThatAnotherHostHasContinuedIsUnverified() throws IOException {
         MemoryFileSystem copy = disk.copy();
         log = openLog(copy, ContinuityRecord.createInMemory(random));
@@ -64,6 +99,17 @@ class ContinuityRecordTest {
         assertThat(openLog(copy, record).wasDamaged()).isFalse();
 
         assertThat(record.isVerified(GROUP)).isFalse();
+    }
+
+    @Test
+    void snapshotIndexBelongsToItsLineage() throws IOException {
+        record.setSnapshotIndex(GROUP, 70);
+
+        openLog(disk, record);
+        assertThat(record.getSnapshotIndex(GROUP)).isEqualTo(70);
+
+        openLog(new MemoryFileSystem(), record);
+        assertThat(record.getSnapshotIndex(GROUP)).isZero();
     }
 
     @Test

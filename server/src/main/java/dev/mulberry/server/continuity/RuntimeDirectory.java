@@ -7,10 +7,12 @@ import dev.mulberry.server.config.ConfigurationException;
 import dev.mulberry.server.config.NodeConfiguration;
 import dev.mulberry.server.os.Posix;
 import dev.mulberry.server.tls.CertificateAuthority;
+import dev.mulberry.storage.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -18,7 +20,6 @@ import java.util.Collections;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The directory that holds a host's continuity records, which only the node's user may write. A record's name consists
@@ -28,6 +29,9 @@ public final class RuntimeDirectory {
     /** The directory that the systemd unit creates. */
     public static final Path SERVICE_PATH = Path.of("/run/mulberry");
 
+    /** The file of a data directory that names the runtime directory of its last start. */
+    private static final String LAST_PATH_FILE_NAME = "runtime-directory";
+
     private static final String PATH_VARIABLE = "MULBERRY_RUNTIME_DIRECTORY";
     private static final Path SHARED_MEMORY_PATH = Path.of("/dev/shm");
     private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
@@ -35,19 +39,14 @@ public final class RuntimeDirectory {
             Set.of(PosixFilePermission.GROUP_WRITE, PosixFilePermission.OTHERS_WRITE);
 
     private final Path path;
-
-    /** The directory from which a record is moved to {@link #path}, if any. */
-    private final @Nullable Path previousPath;
-
     private final String bootId;
 
     public RuntimeDirectory(Path path) throws IOException {
-        this(path, null, readBootId());
+        this(path, readBootId());
     }
 
-    RuntimeDirectory(Path path, @Nullable Path previousPath, String bootId) {
+    RuntimeDirectory(Path path, String bootId) {
         this.path = path;
-        this.previousPath = previousPath;
         this.bootId = bootId;
     }
 
@@ -67,10 +66,7 @@ public final class RuntimeDirectory {
                         ? SHARED_MEMORY_PATH
                         : Path.of(System.getProperty("java.io.tmpdir")))
                 .resolve("mulberry-" + Integer.toUnsignedString(Posix.getEffectiveUserId()));
-        // `node bootstrap` runs before the unit has created its directory.
-        return isPrivateDirectory(SERVICE_PATH)
-                ? new RuntimeDirectory(SERVICE_PATH, userPath, readBootId())
-                : new RuntimeDirectory(userPath);
+        return new RuntimeDirectory(isPrivateDirectory(SERVICE_PATH) ? SERVICE_PATH : userPath);
     }
 
     public Path getPath() {
@@ -107,7 +103,11 @@ public final class RuntimeDirectory {
         Files.deleteIfExists(path.resolve(formatPrefix(cluster, node) + bootId));
     }
 
-    /** Opens or creates the record of {@code node}, and deletes those of earlier boots. */
+    /**
+     * Opens or creates the record of {@code node}, and deletes those of earlier boots. The caller has locked its data
+     * directory. If that last ran with another runtime directory, as in {@code node bootstrap} before the unit has created
+     * its own, the record moves here.
+     */
     public RecordFile openRecord(ClusterConfiguration cluster, NodeConfiguration node) throws IOException {
         prepareDirectory();
         String prefix = formatPrefix(cluster, node);
@@ -121,13 +121,40 @@ public final class RuntimeDirectory {
                 }
             }
         }
-        if (previousPath != null
-                && !Files.exists(file)
-                && isPrivateDirectory(previousPath)
-                && isPrivateFile(previousPath.resolve(name))) {
-            Files.move(previousPath.resolve(name), file);
+        Path lastPathFile = node.dataDirectory().resolve(LAST_PATH_FILE_NAME);
+        Optional<Path> lastPath = readLastPath(lastPathFile);
+        if (!lastPath.equals(Optional.of(path.toAbsolutePath()))) {
+            if (lastPath.isPresent()) {
+                moveRecord(lastPath.get(), name);
+            }
+            DurableFiles.replaceFile(lastPathFile, path.toAbsolutePath().toString());
         }
         return RecordFile.openFile(file);
+    }
+
+    /** A record that stayed in {@code sourcePath} would verify an old copy, if the node ever returned to that directory. */
+    private void moveRecord(Path sourcePath, String name) throws IOException {
+        Path source = sourcePath.resolve(name);
+        if (!isPrivateDirectory(sourcePath) || !isPrivateFile(source) || Files.isSameFile(sourcePath, path)) {
+            return;
+        }
+        // Opening it empties a record that a running process holds.
+        try (var _ = RecordFile.openFile(source)) {
+            if (Files.exists(path.resolve(name))) {
+                Files.delete(source);
+            } else {
+                Files.move(source, path.resolve(name));
+            }
+        }
+    }
+
+    /** A missing or damaged file costs at most an attestation. */
+    private static Optional<Path> readLastPath(Path file) {
+        try {
+            return Optional.of(Path.of(Files.readString(file)));
+        } catch (IOException | InvalidPathException _) {
+            return Optional.empty();
+        }
     }
 
     /** Omits ports and paths: after an edit and its reversal, an outdated record would match an old copy. */

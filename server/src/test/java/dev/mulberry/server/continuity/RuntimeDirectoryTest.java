@@ -32,8 +32,8 @@ class RuntimeDirectoryTest {
     void verifyFirstNode() throws IOException {
         path = directory.resolve("run");
         cluster = TestClusters.createCluster(directory.resolve("production"));
-        runtime = new RuntimeDirectory(path, null, BOOT_ID);
-        try (RecordFile file = runtime.openRecord(cluster, cluster.getNode("a1"))) {
+        runtime = new RuntimeDirectory(path, BOOT_ID);
+        try (RecordFile file = openRecord(runtime, cluster, "a1")) {
             file.getRecord().setVerified(0, true);
         }
     }
@@ -58,7 +58,7 @@ class RuntimeDirectoryTest {
 
     @Test
     void recordOfAnEarlierBootIsDeleted() throws IOException {
-        assertThat(isVerified(new RuntimeDirectory(path, null, "second-boot"), cluster, "a1"))
+        assertThat(isVerified(new RuntimeDirectory(path, "second-boot"), cluster, "a1"))
                 .isFalse();
 
         assertThat(listRecords()).singleElement().asString().endsWith("second-boot");
@@ -66,10 +66,43 @@ class RuntimeDirectoryTest {
 
     @Test
     void recordOfABootstrapMovesToTheDirectoryOfTheService() throws IOException {
-        assertThat(isVerified(new RuntimeDirectory(directory.resolve("service"), path, BOOT_ID), cluster, "a1"))
+        assertThat(isVerified(new RuntimeDirectory(directory.resolve("service"), BOOT_ID), cluster, "a1"))
                 .isTrue();
 
         assertThat(listRecords()).isEmpty();
+    }
+
+    @Test
+    void rollbackOfTheDataDirectoryAndTheSettingFindsNoOutdatedRecord() throws IOException {
+        Path lastPathFile = cluster.getNode("a1").dataDirectory().resolve("runtime-directory");
+        byte[] backup = Files.readAllBytes(lastPathFile);
+        assertThat(isVerified(new RuntimeDirectory(directory.resolve("other"), BOOT_ID), cluster, "a1"))
+                .isTrue();
+
+        Files.write(lastPathFile, backup);
+
+        assertThat(isVerified(runtime, cluster, "a1")).isFalse();
+    }
+
+    @Test
+    void recordOfTheLastDirectoryIsDeletedIfThisOneHasARecord() throws IOException {
+        Path lastPathFile = cluster.getNode("a1").dataDirectory().resolve("runtime-directory");
+        RuntimeDirectory other = new RuntimeDirectory(directory.resolve("other"), BOOT_ID);
+        Files.write(lastPathFile, new byte[] {0});
+        assertThat(isVerified(other, cluster, "a1")).isFalse();
+        Files.writeString(lastPathFile, path.toString());
+
+        assertThat(isVerified(other, cluster, "a1")).isFalse();
+
+        assertThat(listRecords()).isEmpty();
+    }
+
+    @Test
+    void anotherPathToTheSameDirectoryKeepsTheRecord() throws IOException {
+        Path link = Files.createSymbolicLink(directory.resolve("link"), directory);
+
+        assertThat(isVerified(new RuntimeDirectory(link.resolve("run"), BOOT_ID), cluster, "a1"))
+                .isTrue();
     }
 
     @ParameterizedTest
@@ -80,7 +113,7 @@ class RuntimeDirectoryTest {
         assertThatThrownBy(() -> isVerified(runtime, cluster, "a1"))
                 .isInstanceOf(ConfigurationException.class)
                 .hasMessageContaining("No other user may write it");
-        assertThat(isVerified(new RuntimeDirectory(directory.resolve("service"), path, BOOT_ID), cluster, "a1"))
+        assertThat(isVerified(new RuntimeDirectory(directory.resolve("service"), BOOT_ID), cluster, "a1"))
                 .isFalse();
     }
 
@@ -116,9 +149,15 @@ class RuntimeDirectoryTest {
 
     private static boolean isVerified(RuntimeDirectory records, ClusterConfiguration owner, String nodeName)
             throws IOException {
-        try (RecordFile file = records.openRecord(owner, owner.getNode(nodeName))) {
+        try (RecordFile file = openRecord(records, owner, nodeName)) {
             return file.getRecord().isVerified(0);
         }
+    }
+
+    private static RecordFile openRecord(RuntimeDirectory records, ClusterConfiguration owner, String nodeName)
+            throws IOException {
+        Files.createDirectories(owner.getNode(nodeName).dataDirectory());
+        return records.openRecord(owner, owner.getNode(nodeName));
     }
 
     private List<Path> listRecords() throws IOException {

@@ -2,6 +2,7 @@ package dev.mulberry.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.node.identity.SiteIdentity;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.SimulatedNode;
@@ -11,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Which restarts of site c on its current disks need an attestation. Only the script gives one. */
+/** Which restarts of site c need an attestation. Only the script gives one. */
 class StartRuleScenarioTest extends Scenario {
     private List<SimulatedNode> nodes;
 
@@ -84,6 +85,28 @@ class StartRuleScenarioTest extends Scenario {
 
         attestSite("c");
 
+        assertSiteCFills();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void bootstrappedMajorityCountsAsEmptyBesideARestoredDisk(int replicaCount) {
+        startSiteC(replicaCount);
+        List<MemoryFileSystem> backup = copyDisks(nodes.subList(0, 1));
+        assertSiteCFills();
+        nodes.forEach(SimulatedNode::kill);
+        List<MemoryFileSystem> currentDisks = copyDisks(nodes);
+
+        nodes.subList(1, replicaCount).forEach(node -> node.bootstrap(SiteIdentity.ofIncarnation(0)));
+        restoreDisks(nodes.subList(0, 1), backup, /* isRebooted= */ true);
+        nodes.subList(1, replicaCount).forEach(SimulatedNode::start);
+        runForMillis(5000);
+
+        assertThat(listLedGroups(nodes)).isEmpty();
+        assertThat(runCommand("c", "status")).contains("most members have empty, damaged or restored logs");
+        assertThat(runCommand("c", "node.attest", "c2", "skip")).contains("attested 0 replicas on c2, and skipped 2");
+        restoreDisks(nodes, currentDisks, /* isRebooted= */ true);
+        attestSite("c");
         assertSiteCFills();
     }
 
