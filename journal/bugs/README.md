@@ -215,6 +215,7 @@
 - [Former members waited for ever, or formed a second group](nodes/former-members-form-second-group.md)
 - [A leader with a hung disk found no successor](nodes/hung-leader-without-a-successor.md)
 - [`node add` succeeded with no replicas](nodes/node-add-returns-early.md)
+- [Old disks that counted as verified](nodes/old-disks-counted-as-verified.md)
 - [Hung disks and expired certificates fired no critical alert](nodes/outage-without-critical-alert.md)
 - [A replaced host that booted again lost accepted fills](nodes/replaced-host-returns.md)
 - [A follower's hung disk exhausted its leader's heap](nodes/retained-entries-exhaust-heap.md)

@@ -39,7 +39,7 @@ a record without its flags, its lineage or its batch number, or one that is stor
   would leave an outdated record that matches an old copy. A clone with the same certificates therefore takes the record over, which costs an
   attestation and is safe.
 - **A record that another process holds is replaced, not refused.** The replacement of a frozen host may run on the same machine.
-- **`node bootstrap` runs before systemd has created `/run/mulberry`.** Its record is moved from `/dev/shm`. A marker in the data directory would be
+- **`node bootstrap` runs before systemd has created `/run/mulberry`.** Its record is moved from `/dev/shm`, as after any change of the directory. A marker in the data directory would be
   simpler, but a machine image with that marker would count as verified for ever.
 - **Four voters need three verified disks**, although two intersect every quorum of four. The other two can have committed the next
   configuration, of three voters, alone.
@@ -61,6 +61,8 @@ a record without its flags, its lineage or its batch number, or one that is stor
 - **The first restore fault of the simulator was wrong.** It restored a copy that was 8 ms old and lacked nothing. The nodes rightly ran on it, and
   the "current" disks that returned were then the old ones. The fault now requires a missing batch.
 - **The first checker raised a false alarm** in one of 1,000 seeds: it did not count a replaced host's process, which still answers, while its successor was down.
+
+An independent tester then found [four more ways for an old disk to lead](../bugs/nodes/old-disks-counted-as-verified.md).
 
 ## Cost
 
