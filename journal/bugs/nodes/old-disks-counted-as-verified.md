@@ -36,6 +36,7 @@ record still matched the copy exactly.
 
 A data directory now names the runtime directory of its last start, and the record moves with it. That replaces the special case for
 `/dev/shm` and `/run/mulberry`, and saves the attestation. A process cannot reach the record of another user or container, so the manual says to delete it.
+A runtime directory inside the data directory was refused only in the cluster file. It is now refused from the environment and through a link too.
 
 Test: `RuntimeDirectoryTest`.
 

@@ -110,6 +110,10 @@ public final class RuntimeDirectory {
      */
     public RecordFile openRecord(ClusterConfiguration cluster, NodeConfiguration node) throws IOException {
         prepareDirectory();
+        if (path.toRealPath().startsWith(node.dataDirectory().toRealPath())) {
+            throw new ConfigurationException("runtime_directory " + path + " must be outside data_directory "
+                    + node.dataDirectory() + ", so that no backup has it");
+        }
         String prefix = formatPrefix(cluster, node);
         String name = prefix + bootId;
         Path file = path.resolve(name);

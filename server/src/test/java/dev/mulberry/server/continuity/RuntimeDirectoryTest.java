@@ -147,6 +147,16 @@ class RuntimeDirectoryTest {
                 .hasMessageContaining("must be outside data_directory");
     }
 
+    @Test
+    void directoryThatALinkPutsInsideTheDataDirectoryIsRefused() throws IOException {
+        Path link = Files.createSymbolicLink(
+                directory.resolve("link"), cluster.getNode("a1").dataDirectory());
+
+        assertThatThrownBy(() -> isVerified(new RuntimeDirectory(link.resolve("run"), BOOT_ID), cluster, "a1"))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContaining("must be outside data_directory");
+    }
+
     private static boolean isVerified(RuntimeDirectory records, ClusterConfiguration owner, String nodeName)
             throws IOException {
         try (RecordFile file = openRecord(records, owner, nodeName)) {
