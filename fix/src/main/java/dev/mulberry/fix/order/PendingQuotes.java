@@ -136,7 +136,7 @@ final class PendingQuotes {
         if (!settled
                 || (rejection != null
                         ? canTrade(entry)
-                        : !listSides(entry).stream().allMatch(replacedSides::isWithinSize))) {
+                        : !listSides(entry).stream().allMatch(replacedSides::checkSizeOrSubscribe))) {
             return;
         }
         if (rejection == null) {

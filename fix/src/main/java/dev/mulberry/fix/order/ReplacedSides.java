@@ -49,17 +49,31 @@ final class ReplacedSides {
         /** For each posting without a measurement, the time of its replacement, as a request id. */
         private final Map<Long, Long> replacementMicrosById = new LinkedHashMap<>();
 
-        /** The postings that have contributed to {@link #exposure}. */
-        private final Set<Long> exposedIds = new HashSet<>();
+        private final Map<Long, Exposure> exposuresById = new HashMap<>();
 
-        private Exposure exposure = Exposure.NONE;
+        /** Null if it must be computed again. */
+        private @Nullable Exposure mergedExposure;
 
         /** The last request with which the current side was reduced or cancelled. */
         private @Nullable FixRequest correction;
 
         void addExposure(long orderId, Exposure addedExposure) {
-            exposedIds.add(orderId);
-            exposure = exposure.merge(addedExposure);
+            exposuresById.merge(orderId, addedExposure, Exposure::merge);
+            mergedExposure = null;
+        }
+
+        void removePosting(long orderId) {
+            replacementMicrosById.remove(orderId);
+            if (exposuresById.remove(orderId) != null) {
+                mergedExposure = null;
+            }
+        }
+
+        long sumExposedQuantity() {
+            if (mergedExposure == null) {
+                mergedExposure = exposuresById.values().stream().reduce(Exposure.NONE, Exposure::merge);
+            }
+            return mergedExposure.sumQuantity();
         }
     }
 
@@ -70,6 +84,9 @@ final class ReplacedSides {
      */
     private final Map<Long, Exposure> exposuresByCurrentId = new HashMap<>();
 
+    /** The sides for which {@link #checkSizeOrSubscribe} has returned false, oldest first. */
+    private final Map<Key, Set<Long>> awaitedIdsByKey = new HashMap<>();
+
     private final Set<Key> dueKeys = new LinkedHashSet<>();
     private final Set<Key> queriedKeys = new HashSet<>();
     private final OrderStore orders;
@@ -79,7 +96,7 @@ final class ReplacedSides {
     private final StepQueue reportSteps;
     private final LongConsumer sideListener;
 
-    /** @param sideListener receives the id of a current side whose {@link #isWithinSize} may have changed */
+    /** @param sideListener receives the id of a side that has come within its size */
     ReplacedSides(
             OrderStore orders,
             VenueRequests venue,
@@ -98,8 +115,7 @@ final class ReplacedSides {
     /** Returns a task that finds the replaced sides of earlier connections. */
     PagedTask resumeTracking() {
         return orders.scanOpenOrders(order -> {
-            FixOrder last = order.quote() == null ? null : findLastSide(Key.of(order.terms()));
-            if (last != null && last.id() != order.id()) {
+            if (order.quote() != null && !isLastSide(Key.of(order.terms()), order)) {
                 trackPredecessor(order);
             }
         });
@@ -113,7 +129,7 @@ final class ReplacedSides {
             trackPredecessor(last);
         }
         Predecessors predecessors = predecessorsByKey.get(key);
-        long withheldQuantity = predecessors == null ? 0 : predecessors.exposure.sumQuantity();
+        long withheldQuantity = predecessors == null ? 0 : predecessors.sumExposedQuantity();
         if (withheldQuantity > 0 && terms.quantity() - withheldQuantity < Math.max(1, terms.minQuantity())) {
             throw new RequestRefusal(
                     Reason.UNAVAILABLE,
@@ -124,12 +140,25 @@ final class ReplacedSides {
     }
 
     /**
-     * Returns whether {@code side} and its predecessors can together fill no more than its quote's size from now on.
+     * Returns whether {@code side} and its predecessors can together fill no more than its quote's size from now on. If
+     * not, the listener is called once that holds.
      */
-    boolean isWithinSize(FixOrder side) {
-        Predecessors predecessors = predecessorsByKey.get(Key.of(side.terms()));
+    boolean checkSizeOrSubscribe(FixOrder side) {
+        if (isWithinSize(side)) {
+            return true;
+        }
+        awaitedIdsByKey
+                .computeIfAbsent(Key.of(side.terms()), _ -> new LinkedHashSet<>())
+                .add(side.id());
+        return false;
+    }
+
+    /** A side that a later quote has replaced has no size to keep, even if it had ended before. */
+    private boolean isWithinSize(FixOrder side) {
+        Key key = Key.of(side.terms());
+        Predecessors predecessors = predecessorsByKey.get(key);
         FixOrder.QuoteSide quote = Objects.requireNonNull(side.quote());
-        if (predecessors == null || quote.withdrawn() || quote.rejected()) {
+        if (predecessors == null || quote.withdrawn() || quote.rejected() || !isLastSide(key, side)) {
             return true;
         }
         long allowedQuantity = computeAllowedQuantity(side, predecessors);
@@ -151,12 +180,9 @@ final class ReplacedSides {
             return;
         }
         if (!order.canFill()) {
-            predecessors.replacementMicrosById.remove(orderId);
-            if (predecessors.exposedIds.remove(orderId) && predecessors.exposedIds.isEmpty()) {
-                predecessors.exposure = Exposure.NONE;
-            }
+            predecessors.removePosting(orderId);
         }
-        if (predecessors.replacementMicrosById.isEmpty() && predecessors.exposedIds.isEmpty()) {
+        if (predecessors.replacementMicrosById.isEmpty() && predecessors.exposuresById.isEmpty()) {
             predecessorsByKey.remove(key);
         }
         reviewLastSide(key);
@@ -321,7 +347,21 @@ final class ReplacedSides {
                 predecessors.correction = orders.findRequest(requestId).orElseThrow();
             }
         }
-        sideListener.accept(side.id());
+        notifyAwaitedSides(key);
+    }
+
+    private void notifyAwaitedSides(Key key) {
+        Set<Long> awaitedIds = awaitedIdsByKey.remove(key);
+        for (long sideId : Objects.requireNonNullElse(awaitedIds, Set.<Long>of())) {
+            if (orders.findOrder(sideId).map(this::checkSizeOrSubscribe).orElse(true)) {
+                sideListener.accept(sideId);
+            }
+        }
+    }
+
+    private boolean isLastSide(Key key, FixOrder side) {
+        FixOrder last = findLastSide(key);
+        return last == null || last.id() == side.id();
     }
 
     private @Nullable FixOrder findLastSide(Key key) {
@@ -333,6 +373,6 @@ final class ReplacedSides {
      */
     private static long computeAllowedQuantity(FixOrder side, Predecessors predecessors) {
         long size = Objects.requireNonNull(side.quote()).size();
-        return size == 0 ? side.terms().quantity() : size - predecessors.exposure.sumQuantity();
+        return size == 0 ? side.terms().quantity() : size - predecessors.sumExposedQuantity();
     }
 }

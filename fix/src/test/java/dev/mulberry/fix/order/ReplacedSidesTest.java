@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.client.model.Amend;
 import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.Post;
+import dev.mulberry.fix.loop.PagedTasks;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -182,6 +184,53 @@ class ReplacedSidesTest extends OrderEntryTestBase {
         acceptPosting();
 
         session.expectMessages("117=second|297=5", "117=third|297=0");
+    }
+
+    @Test
+    void aQuoteThatSellsOutAndIsReplacedDuringItsWaitIsAnswered() {
+        session.deliverFill(replaceFirstQuote(100), 100);
+        session.receiveQuote("S", "117=third|55=BOND|132=99|134=100");
+        acceptPosting();
+
+        session.deliverReport(firstCancel, ReportType.CANCELLED);
+
+        session.expectMessages("150=F|11=second", "117=second|297=0", "117=third|297=0");
+    }
+
+    /** Refused quotes accumulate on the last side, and each report of a backlog would visit them all. */
+    @Test
+    void aReportOfAReplacedSideNotifiesOnlyASideThatIsAwaitedAndNowWithinItsSize() {
+        Post secondBid = replaceFirstQuote(900);
+        List<Long> notifiedIds = new ArrayList<>();
+
+        session.editOrders(orders -> {
+            ReplacedSides sides = new ReplacedSides(
+                    orders, /* venue= */ null, session, new SiteNotices(), /* reportSteps= */ null, notifiedIds::add);
+            PagedTasks.runAllPages(sides.resumeTracking());
+            FixOrder secondSide = orders.findOrder(secondBid.requestId()).orElseThrow();
+            sides.checkSizeOrSubscribe(secondSide);
+            sides.onOrderChanged(firstBid.requestId());
+            orders.saveOrder(secondSide.withQuoteWithdrawn());
+            sides.onOrderChanged(firstBid.requestId());
+            sides.onOrderChanged(firstBid.requestId());
+        });
+
+        assertThat(notifiedIds).containsExactly(secondBid.requestId());
+    }
+
+    @Test
+    void whatWasWithheldForAFinalCancelIsReleasedWhileAnotherIsPending() {
+        Post secondBid = replaceFirstQuote(900);
+        session.receiveQuote("S", "117=third|55=BOND|132=99|134=900");
+        Cancel secondCancel = acceptCancel();
+        session.addQuota(secondBid, List.of(400L, 0L, 500L), List.of(0L, 0L, 0L));
+        acceptPosting();
+        session.runTimers(2);
+        acceptReduction(400);
+
+        session.deliverReport(secondCancel, ReportType.CANCELLED);
+
+        assertThat(requote(900).quantity()).isEqualTo(600);
     }
 
     @Test
