@@ -148,6 +148,7 @@
 - [A FIX replace got two final answers after the loss of a site](fix/fix-replace-answered-twice.md)
 - [A trader's FIX replace escaped another session's mass cancel](fix/fix-replace-escapes-other-mass-cancel.md)
 - [A trader's replace was checked against an old halt state](fix/fix-replace-uses-old-halt-state.md)
+- [Waiting quotes stalled the FIX gateway, or got no answer](fix/fix-replaced-side-notifies-wrong-quote.md)
 - [The reprice of a rejected quote was called accepted](fix/fix-reprice-of-rejected-quote-accepted.md)
 - [A repriced quote's fills had the old Account](fix/fix-repriced-quote-keeps-old-account.md)
 - [The PossResend of a mass cancel got no answer](fix/fix-resent-mass-cancel-unanswered.md)

@@ -12,4 +12,8 @@ The exposure was also kept as one maximum until the last measured posting had en
 
 **Fix.** A side that is not within its size subscribes, and is notified once, when it is or when a later side has replaced it. Each posting has its own exposure, which ends with it.
 
+**Wrong guess.** The first version computed the maximum again whenever a posting ended. With thousands of postings that was quadratic too, and paused the answers for 10 s. `ExposureSet` counts the quantities instead.
+
+The same load now gets all 60,000 answers, with 65 MB of live heap in the partition. It still exceeds that host's capacity, so answers take up to 15 s, many are `OVERLOADED`, and their order is not the quotes'.
+
 **Tests.** `ReplacedSidesTest`.

@@ -49,32 +49,10 @@ final class ReplacedSides {
         /** For each posting without a measurement, the time of its replacement, as a request id. */
         private final Map<Long, Long> replacementMicrosById = new LinkedHashMap<>();
 
-        private final Map<Long, Exposure> exposuresById = new HashMap<>();
-
-        /** Null if it must be computed again. */
-        private @Nullable Exposure mergedExposure;
+        private final ExposureSet exposures = new ExposureSet();
 
         /** The last request with which the current side was reduced or cancelled. */
         private @Nullable FixRequest correction;
-
-        void addExposure(long orderId, Exposure addedExposure) {
-            exposuresById.merge(orderId, addedExposure, Exposure::merge);
-            mergedExposure = null;
-        }
-
-        void removePosting(long orderId) {
-            replacementMicrosById.remove(orderId);
-            if (exposuresById.remove(orderId) != null) {
-                mergedExposure = null;
-            }
-        }
-
-        long sumExposedQuantity() {
-            if (mergedExposure == null) {
-                mergedExposure = exposuresById.values().stream().reduce(Exposure.NONE, Exposure::merge);
-            }
-            return mergedExposure.sumQuantity();
-        }
     }
 
     private final Map<Key, Predecessors> predecessorsByKey = new HashMap<>();
@@ -129,7 +107,7 @@ final class ReplacedSides {
             trackPredecessor(last);
         }
         Predecessors predecessors = predecessorsByKey.get(key);
-        long withheldQuantity = predecessors == null ? 0 : predecessors.sumExposedQuantity();
+        long withheldQuantity = predecessors == null ? 0 : predecessors.exposures.sumQuantity();
         if (withheldQuantity > 0 && terms.quantity() - withheldQuantity < Math.max(1, terms.minQuantity())) {
             throw new RequestRefusal(
                     Reason.UNAVAILABLE,
@@ -180,9 +158,10 @@ final class ReplacedSides {
             return;
         }
         if (!order.canFill()) {
-            predecessors.removePosting(orderId);
+            predecessors.replacementMicrosById.remove(orderId);
+            predecessors.exposures.removeExposure(orderId);
         }
-        if (predecessors.replacementMicrosById.isEmpty() && predecessors.exposuresById.isEmpty()) {
+        if (predecessors.replacementMicrosById.isEmpty() && predecessors.exposures.isEmpty()) {
             predecessorsByKey.remove(key);
         }
         reviewLastSide(key);
@@ -205,7 +184,7 @@ final class ReplacedSides {
     /** Call once a second. */
     void measureOverdueSides() {
         predecessorsByKey.keySet().stream()
-                .filter(key -> !listOverdueSides(key).isEmpty())
+                .filter(key -> streamOverdueSides(key).findAny().isPresent())
                 .forEach(dueKeys::add);
         startQueries();
     }
@@ -215,22 +194,21 @@ final class ReplacedSides {
         predecessors.replacementMicrosById.putIfAbsent(side.id(), venueSession.nextRequestId());
         Exposure exposure = exposuresByCurrentId.remove(side.id());
         if (exposure != null) {
-            predecessors.addExposure(side.id(), exposure);
+            predecessors.exposures.addExposure(side.id(), exposure);
         }
     }
 
     /** A posting's quota can still move until this site has applied its cancel. */
-    private List<FixOrder> listOverdueSides(Key key) {
+    private Stream<FixOrder> streamOverdueSides(Key key) {
         Predecessors predecessors = predecessorsByKey.get(key);
         if (predecessors == null || predecessors.replacementMicrosById.isEmpty()) {
-            return List.of();
+            return Stream.empty();
         }
         long limitMicros = venueSession.nextRequestId() - OVERDUE_MICROS;
         return predecessors.replacementMicrosById.entrySet().stream()
                 .takeWhile(entry -> entry.getValue() <= limitMicros)
                 .flatMap(entry -> orders.findOrder(entry.getKey()).stream())
-                .filter(order -> order.state() == FixOrder.State.PENDING_CANCEL)
-                .toList();
+                .filter(order -> order.state() == FixOrder.State.PENDING_CANCEL);
     }
 
     private void startQueries() {
@@ -248,7 +226,7 @@ final class ReplacedSides {
      * failed query.
      */
     private void startQuery(Key key) {
-        List<FixOrder> overdueSides = listOverdueSides(key);
+        List<FixOrder> overdueSides = streamOverdueSides(key).toList();
         CompletableFuture<List<Integer>> pendingSites = queryPendingSites(overdueSides);
         var _ = pendingSites
                 .thenCompose(_ -> venueSession.getQuota(key.instrument()))
@@ -288,7 +266,8 @@ final class ReplacedSides {
         Predecessors predecessors = predecessorsByKey.get(key);
         for (FixOrder side : overdueSides) {
             if (predecessors != null && predecessors.replacementMicrosById.remove(side.id()) != null) {
-                predecessors.addExposure(side.id(), measureExposure(side, quotasById.get(side.id()), pendingSites));
+                predecessors.exposures.addExposure(
+                        side.id(), measureExposure(side, quotasById.get(side.id()), pendingSites));
             }
         }
         FixOrder last = findLastSide(key);
@@ -373,6 +352,6 @@ final class ReplacedSides {
      */
     private static long computeAllowedQuantity(FixOrder side, Predecessors predecessors) {
         long size = Objects.requireNonNull(side.quote()).size();
-        return size == 0 ? side.terms().quantity() : size - predecessors.sumExposedQuantity();
+        return size == 0 ? side.terms().quantity() : size - predecessors.exposures.sumQuantity();
     }
 }
