@@ -68,6 +68,7 @@
 - [Closing a session silently ended the repeat of a cancel](clients/close-abandons-cancel-repeat.md)
 - [A session that connected while a shard was down missed its reports](clients/connect-without-a-shard.md)
 - [A gateway that was cut off from one leader refused its orders](clients/gateway-cut-from-one-leader.md)
+- [A new query waited 30 s at a node of release 0.6.0](clients/new-query-at-an-old-node.md)
 - [Padded queries exhausted a node's heap](clients/padded-queries.md)
 - [Queries were not retried](clients/query-retries.md)
 - [A repeated protocol error caused thousands of logons per second](clients/reconnect-loop-after-protocol-error.md)

@@ -77,6 +77,7 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
     private boolean nodeReady;
     private boolean heartbeatOutstanding;
     private long logonNanos;
+    private int nodeSchemaVersion;
 
     /** When the last heartbeat, or else the logon, was sent. */
     private long heartbeatSentNanos;
@@ -135,6 +136,10 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
 
     List<List<InetSocketAddress>> getOtherSites() {
         return otherSites;
+    }
+
+    int getNodeSchemaVersion() {
+        return nodeSchemaVersion;
     }
 
     long getLogonNanos() {
@@ -266,7 +271,8 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
         }
         switch (frame.getTemplateId()) {
             case LogonAcceptedDecoder.TEMPLATE_ID -> {
-                if (frame.getSchemaVersion() < MIN_NODE_SCHEMA_VERSION) {
+                nodeSchemaVersion = frame.getSchemaVersion();
+                if (nodeSchemaVersion < MIN_NODE_SCHEMA_VERSION) {
                     onClosed(new MulberryException(
                             Reason.UNSUPPORTED_VERSION, "the node's release precedes 0.6.0; upgrade the sites first"));
                     return;

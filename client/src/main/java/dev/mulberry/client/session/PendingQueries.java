@@ -36,6 +36,8 @@ final class PendingQueries {
     /** Query ids are random, so that an operator command can use its own as an id that is unique in the venue. */
     private final RandomGenerator random;
 
+    private int nodeSchemaVersion;
+
     PendingQueries(Cursors cursors, Duration timeout, RandomGenerator random) {
         this.random = random;
         this.cursors = cursors;
@@ -57,19 +59,34 @@ final class PendingQueries {
         query.queryId = queryId;
         queriesById.put(queryId, query);
         expiryNanosById.put(queryId, nowNanos + timeout.toNanos());
-        if (writer != null) {
+        if (writer != null && !failIfUnsupported(query)) {
             query.encodeQuery(queryId, cursors, writer);
         }
     }
 
-    void resendQueries(FrameWriter writer) {
+    void resendQueries(FrameWriter writer, int schemaVersion) {
+        nodeSchemaVersion = schemaVersion;
         retryNanosById.clear();
         for (Query<?> query : List.copyOf(queriesById.values())) {
             if (query.getResult().isDone()) {
                 removeQuery(query.queryId);
+            } else if (!failIfUnsupported(query)) {
+                query.encodeQuery(query.queryId, cursors, writer);
             }
         }
-        queriesById.forEach((queryId, query) -> query.encodeQuery(queryId, cursors, writer));
+    }
+
+    private boolean failIfUnsupported(Query<?> query) {
+        boolean isUnsupported = nodeSchemaVersion < query.getMinSchemaVersion();
+        if (isUnsupported) {
+            failQuery(
+                    query.queryId,
+                    new MulberryException(
+                            Reason.UNSUPPORTED_VERSION,
+                            "the query needs schema version " + query.getMinSchemaVersion() + ", and the node has "
+                                    + nodeSchemaVersion + "; upgrade the sites first"));
+        }
+        return isUnsupported;
     }
 
     void onAnswer(Frame frame, FrameWriter writer, long nowNanos) {

@@ -41,6 +41,8 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** Creates each kind of {@link Query}: its message, and the decoding of its answer. */
 public final class Queries {
+    private static final int PENDING_SITES_SCHEMA_VERSION = 5;
+
     /** One page of instruments, and the number that the venue has. */
     public record InstrumentPage(List<InstrumentDetails> details, int instrumentCount) {
         public List<Instrument> instruments() {
@@ -104,6 +106,11 @@ public final class Queries {
                         .shard((short) event.shard())
                         .origin((short) event.origin())
                         .position(event.position()));
+            }
+
+            @Override
+            int getMinSchemaVersion() {
+                return PENDING_SITES_SCHEMA_VERSION;
             }
 
             @Override

@@ -40,6 +40,11 @@ public abstract class Query<T> {
         return Reason.UNAVAILABLE;
     }
 
+    /** Returns the schema version below which a node would leave the query unanswered. */
+    int getMinSchemaVersion() {
+        return 0;
+    }
+
     /** Returns whether the query stays open after its first answer. */
     boolean isSubscription() {
         return false;

@@ -406,7 +406,7 @@ public final class SessionCore {
                 writer.endFrame(subscription);
             }
             requests.onConnected(writer, newLogon.getSite(), subscribes, link.getLogonNanos());
-            queries.resendQueries(writer);
+            queries.resendQueries(writer, link.getNodeSchemaVersion());
             listener.onConnected(newLogon);
         }
 

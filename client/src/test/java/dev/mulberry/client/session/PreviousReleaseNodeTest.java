@@ -1,5 +1,9 @@
 package dev.mulberry.client.session;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.protocol.MassCancelAcceptedEncoder;
 import dev.mulberry.protocol.Reason;
@@ -45,6 +49,16 @@ class PreviousReleaseNodeTest extends SessionFixture {
         advanceMillis(5);
 
         assertEvents("OUTCOME_UNKNOWN 1");
+    }
+
+    @Test
+    void aQueryThatTheNodeLacksFailsAtOnce() {
+        startSession(OPTIONS);
+        Query<?> query = Queries.readPendingSites(new EventId(0, 0, 1));
+        core.sendQuery(query);
+
+        assertThat(query.getResult()).isCompletedExceptionally();
+        assertThatThrownBy(query.getResult()::join).hasMessageContaining("UNSUPPORTED_VERSION");
     }
 
     @Test
