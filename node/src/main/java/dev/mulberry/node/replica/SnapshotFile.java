@@ -4,6 +4,7 @@ import dev.mulberry.node.recovery.ContinuityRecord;
 import dev.mulberry.raft.SnapshotMetadata;
 import dev.mulberry.storage.BackgroundExecutor;
 import dev.mulberry.storage.CorruptDataException;
+import dev.mulberry.storage.snapshot.OutgoingSnapshots;
 import dev.mulberry.storage.snapshot.SnapshotChunk;
 import dev.mulberry.storage.snapshot.SnapshotStore;
 import java.io.IOException;
@@ -18,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotFile {
     private final int group;
     private final SnapshotStore store;
+
+    /** Used only by the tasks of {@link #executor}. */
+    private final OutgoingSnapshots outgoing;
+
     private final ContinuityRecord continuity;
     private final BackgroundExecutor executor;
     private final ReplicatedStateMachine stateMachine;
@@ -29,6 +34,7 @@ final class SnapshotFile {
     SnapshotFile(int group, ReplicaStorage storage, BackgroundExecutor executor, ReplicatedStateMachine stateMachine) {
         this.group = group;
         this.store = storage.getSnapshots();
+        this.outgoing = new OutgoingSnapshots(store, group);
         this.continuity = storage.getContinuity();
         this.executor = executor;
         this.stateMachine = stateMachine;
@@ -80,14 +86,14 @@ final class SnapshotFile {
             if (index <= submittedIndex) {
                 state.discard();
             }
-            replaceFile(index, () -> store.write(group, writer), onDurable);
+            replaceFile(index, () -> outgoing.writeSnapshot(writer), onDurable);
         };
     }
 
     /** Reads a chunk for a peer. {@code callback} is not called if the file is missing or damaged. */
-    void readChunk(long fileOffset, int maxLength, Consumer<SnapshotChunk> callback) {
+    void readChunk(int peerId, long fileOffset, int maxLength, Consumer<SnapshotChunk> callback) {
         executor.submit(
-                () -> catchDamage(() -> store.readChunk(group, fileOffset, maxLength)),
+                () -> catchDamage(() -> outgoing.readChunk(peerId, fileOffset, maxLength)),
                 chunk -> chunk.ifPresentOrElse(callback, this::invalidate));
     }
 
@@ -120,6 +126,7 @@ final class SnapshotFile {
         executor.execute(
                 () -> {
                     continuity.setSnapshotIndex(group, 0);
+                    outgoing.closeTransfers();
                     store.delete(group);
                 },
                 () -> durableIndex = 0);

@@ -48,7 +48,10 @@ final class TransferServer {
         // The replica may have been removed while the read waited.
         if (snapshotFile.getDurableIndex() > 0) {
             snapshotFile.readChunk(
-                    fileOffset, chunkBytes, chunk -> replica.sendTransferMessage(peerId, new SnapshotData(chunk)));
+                    peerId,
+                    fileOffset,
+                    chunkBytes,
+                    chunk -> replica.sendTransferMessage(peerId, new SnapshotData(chunk)));
         }
     }
 

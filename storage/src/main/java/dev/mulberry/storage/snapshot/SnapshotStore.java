@@ -49,6 +49,11 @@ public final class SnapshotStore {
 
     /** Durably replaces the snapshot of {@code group}. The replaced file is overwritten by the next call. */
     public void write(int group, ContentWriter writer) throws IOException {
+        write(group, writer, /* recyclesReplacedFile= */ true);
+    }
+
+    /** Unless {@code recyclesReplacedFile}, the replaced file keeps its contents for those who have it open. */
+    void write(int group, ContentWriter writer, boolean recyclesReplacedFile) throws IOException {
         String path = getPath(group, PARTIAL_SUFFIX);
         try (StorageFile file = fileSystem.open(path, OpenMode.PACED)) {
             ContentOutputStream output = new ContentOutputStream(file);
@@ -56,7 +61,11 @@ public final class SnapshotStore {
             output.finishFile();
             file.sync();
         }
-        fileSystem.moveAndRecycle(path, getPath(group, CURRENT_SUFFIX));
+        if (recyclesReplacedFile) {
+            fileSystem.moveAndRecycle(path, getPath(group, CURRENT_SUFFIX));
+        } else {
+            fileSystem.move(path, getPath(group, CURRENT_SUFFIX));
+        }
     }
 
     /**
@@ -69,22 +78,15 @@ public final class SnapshotStore {
         return fileSystem.exists(path) ? readFile(path, reader) : null;
     }
 
-    /**
-     * Returns up to {@code maxLength} bytes of the snapshot file, none if {@code offset} is past its end, or null if
-     * {@code group} has no snapshot. The receiver verifies the contents.
-     *
-     * @throws CorruptDataException if the file's trailer is damaged
-     */
-    public @Nullable SnapshotChunk readChunk(int group, long offset, int maxLength) throws IOException {
+    /** Opens the snapshot file of {@code group} for reading, or returns null if it has none. */
+    @Nullable
+    StorageFile openCurrent(int group) throws IOException {
         String path = getPath(group, CURRENT_SUFFIX);
-        if (!fileSystem.exists(path)) {
-            return null;
-        }
-        try (StorageFile file = fileSystem.open(path, OpenMode.READ)) {
-            long totalBytes = file.getSizeBytes();
-            byte[] bytes = file.readExactly(offset, Math.clamp(totalBytes - offset, 0, maxLength));
-            return new SnapshotChunk(SnapshotTrailer.readFrom(file).getSnapshotId(), totalBytes, offset, bytes);
-        }
+        return fileSystem.exists(path) ? fileSystem.open(path, OpenMode.READ) : null;
+    }
+
+    long getUsableBytes() throws IOException {
+        return fileSystem.getUsableBytes();
     }
 
     /** Stores the next chunk of an incoming snapshot beside the current one. Offset 0 starts a new transfer. */

@@ -34,7 +34,7 @@ class SnapshotStoreTest {
         store.delete(GROUP);
 
         assertThat(readSnapshot(store)).isNull();
-        assertThat(store.readChunk(GROUP, 0, 10)).isNull();
+        assertThat(readChunk(0, 10)).isNull();
         assertThat(disk.listPaths("")).isEmpty();
     }
 
@@ -72,11 +72,10 @@ class SnapshotStoreTest {
         byte[] transferred = writeSnapshot(store, 5000);
         receiver.writeIncomingChunk(GROUP, 0, new byte[9000]);
 
-        for (long offset = 0; offset < store.readChunk(GROUP, 0, 0).totalBytes(); offset += 700) {
+        for (long offset = 0; offset < readChunk(0, 0).totalBytes(); offset += 700) {
             assertThatThrownBy(() -> receiver.readIncoming(GROUP, InputStream::readAllBytes))
                     .isInstanceOf(CorruptDataException.class);
-            receiver.writeIncomingChunk(
-                    GROUP, offset, store.readChunk(GROUP, offset, 700).bytes());
+            receiver.writeIncomingChunk(GROUP, offset, readChunk(offset, 700).bytes());
         }
 
         byte[] incoming = receiver.readIncoming(GROUP, InputStream::readAllBytes);
@@ -114,13 +113,17 @@ class SnapshotStoreTest {
     @Test
     void chunksOfDifferentSnapshotsHaveDifferentIds() throws IOException {
         writeSnapshot(store, 100);
-        long firstId = store.readChunk(GROUP, 0, 10).snapshotId();
+        long firstId = readChunk(0, 10).snapshotId();
         writeSnapshot(store, 100);
 
-        SnapshotChunk beyondEnd = store.readChunk(GROUP, 5000, 10);
+        SnapshotChunk beyondEnd = readChunk(5000, 10);
 
         assertThat(beyondEnd.snapshotId()).isNotEqualTo(firstId);
         assertThat(beyondEnd.bytes()).isEmpty();
+    }
+
+    private SnapshotChunk readChunk(long offset, int maxLength) throws IOException {
+        return new OutgoingSnapshots(store, GROUP).readChunk(/* peerId= */ 1, offset, maxLength);
     }
 
     private byte[] writeSnapshot(SnapshotStore target, int length) throws IOException {

@@ -22,7 +22,8 @@ class UnreadableSnapshotSectorTest {
             disk.failReadsAt(PATH, position);
 
             assertThatThrownBy(() -> store.read(0, InputStream::readAllBytes)).isInstanceOf(CorruptDataException.class);
-            assertThatThrownBy(() -> store.readChunk(0, 0, fileBytes)).isInstanceOf(CorruptDataException.class);
+            assertThatThrownBy(() -> new OutgoingSnapshots(store, 0).readChunk(1, 0, fileBytes))
+                    .isInstanceOf(CorruptDataException.class);
         }
     }
 }
