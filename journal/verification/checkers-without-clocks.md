@@ -52,3 +52,5 @@ then missed the 20 s limit after the heal: one had 20,000 cancels, and the other
 [the known limit of long runs](throttle-counted-reads.md). The limit stays. A seed now has at most three floods, since one evicts every earlier id. In the second seed the
 replacement's shard also changed its leader 35 times while it imported, which is not explained. The bound on floods does not remove such failures: with it, seed 286 still
 missed the limit while a site was importing.
+
+[An independent review](review-of-checkers.md) removed that bound again: such seeds had two product bugs.

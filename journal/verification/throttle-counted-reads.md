@@ -17,3 +17,6 @@ The other two probably meet the scaled-down shipping windows in the same way; th
 **Failed attempts.** A throttle that counts bytes is the same in production. But an independent tester (a model) showed that it only made the
 simulator less strict, because fewer faults overlapped a transfer. Keeping the old rate until 10 s after the heal restored that, but a second
 tester found the progress check still weaker. Both changes are reverted.
+
+**Not every such seed is the simulator's scale.** Two that an independent reviewer (a model) traced had product bugs: [repeated withdrawals](../bugs/cancels/deferred-withdrawals-repeat.md) and
+[restarted downloads](../bugs/storage/checkpoint-restarts-snapshot-download.md). Both also finished with a longer limit, so that alone excuses no seed.
