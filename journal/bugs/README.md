@@ -9,6 +9,7 @@
 - [A posting was cancelled under another account's request id](cancels/cancel-under-another-accounts-id.md)
 - [A cancel waited behind recent events on a saturated link](cancels/cancel-waits-on-saturated-link.md)
 - [A deferred mass cancel ended postings that were made long afterwards](cancels/deferred-mass-cancel-ends-later-postings.md)
+- [A shard that could not stamp queued a withdrawal for every mass cancel](cancels/deferred-withdrawals-repeat.md)
 - [A cancel that overtook its own posting was dropped](cancels/early-cancel-of-posting-in-backlog.md)
 - [A lagging site drops a mass cancel that was sent ahead](cancels/early-copy-limit-drops-mass-cancel.md)
 - [An imported copy of an evicted mass cancel ran as a new one](cancels/evicted-mass-cancel-runs-again-on-import.md)
@@ -44,7 +45,6 @@
 - [A cancel's early acceptance was delivered twice](cancels/repeated-cancel-acceptance.md)
 - [A cancel that was repeated at another site never became final](cancels/repeated-cancel-never-final.md)
 - [A burst of mass cancels used up the rows for withdrawals](cancels/repeated-withdrawals-fill-pending-rows.md)
-- [A shard that could not stamp queued a withdrawal for every mass cancel](cancels/deferred-withdrawals-repeat.md)
 - [A rescan of pending cancels delays the mass cancels that are sent ahead](cancels/rescan-delays-mass-cancels.md)
 - [A resent mass cancel was evicted before its answer](cancels/resent-mass-cancel-is-evicted.md)
 - [A resent order survived its session's later mass cancel](cancels/resent-order-survives-mass-cancel.md)
@@ -298,6 +298,7 @@
 
 ## storage
 
+- [Each checkpoint of a leader restarted its follower's snapshot download](storage/checkpoint-restarts-snapshot-download.md)
 - [A damaged or missing identity file needed an operator](storage/damaged-identity-files.md)
 - [Retention archived damaged segments](storage/damaged-segment-archived.md)
 - [A node whose log was deleted stayed ready](storage/deleted-log-files.md)
@@ -316,7 +317,6 @@
 - [A transient read error on most replicas destroyed their snapshots](storage/read-error-on-most-snapshots.md)
 - [A transient read error destroyed a shard's only replica](storage/read-error-without-peers.md)
 - [A read-only archive keeps a node from starting](storage/read-only-archive-prevents-start.md)
-- [Each checkpoint of a leader restarted its follower's snapshot download](storage/checkpoint-restarts-snapshot-download.md)
 - [Nodes report ready although no replica of a shard can read its snapshot](storage/ready-without-snapshots.md)
 - [A node never archived again after its archive was moved away](storage/removed-archive-directory.md)
 - [Log replay exhausted a small heap](storage/replay-exhausts-heap.md)

@@ -86,7 +86,7 @@ class ClusterCheckersTest {
         simulation.getNetwork().healAll();
 
         assertThatThrownBy(() -> simulation.runFor(Duration.ofSeconds(5)))
-                .hasMessageContaining("after every close and disable");
+                .hasMessageContaining("after every close, disable and cancel-on-disconnect");
     }
 
     /** Tells the checkers of a command, while {@code actualCommand} runs in its place. */
