@@ -50,7 +50,7 @@ each event's account, and crashed the node at the next logon. The event now has 
 to append the id to `OperatorCutoffCommand`. Half of that command's fields would then have been unused under either rules, so the id has its own command.
 
 **The limit of eight.** A site that misses nine closes that cancel postings logs nine copies at the heal, and the oldest loses its slot. Until the other sites have imported
-that copy they count as lacking it, so their current postings end. `MissedChangeScenarioTest` shows eight sparing them and nine ending them.
+that copy they count as lacking it, so their current postings end. That limit went when [a shard got 32,768 slots](../bugs/cancels/heal-ends-book-after-nine-senders.md).
 
 ## Upgrade
 

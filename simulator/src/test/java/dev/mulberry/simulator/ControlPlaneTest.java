@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mulberry.client.model.Book;
 import dev.mulberry.client.model.Post;
-import dev.mulberry.client.session.Queries;
 import dev.mulberry.node.control.ChangeResult;
 import dev.mulberry.node.control.ClusterStatus;
 import dev.mulberry.node.control.ControlJson;
@@ -314,7 +313,7 @@ class ControlPlaneTest {
     }
 
     private CompletableFuture<String> sendCommand(String site, String command, String... arguments) {
-        return simulation.getOperator(site).sendQuery(Queries.runOperatorCommand(command, List.of(List.of(arguments))));
+        return simulation.getOperator(site).sendCommand(command, List.of(List.of(arguments)));
     }
 
     private ChangeResult runChange(String site, String command, String... arguments) {

@@ -82,6 +82,17 @@ public final class Operator {
                 failure -> String.valueOf(failure.getMessage()).contains("has already ended"));
     }
 
+    /** Sends the command once, and tells the checkers of it. */
+    public CompletableFuture<String> sendCommand(String command, List<List<String>> rows) {
+        Consumer<Boolean> outcomeRecorder = commands.beginAttempt(site, command, rows);
+        CompletableFuture<String> result = new CompletableFuture<>();
+        var _ = driver.sendQuery(Queries.runOperatorCommand(command, rows)).whenComplete((answer, failure) -> {
+            outcomeRecorder.accept(failure == null);
+            var _ = failure == null ? result.complete(answer) : result.completeExceptionally(failure);
+        });
+        return result;
+    }
+
     /** Sends the command once, and accepts a refusal. */
     public void tryCommand(String command, List<List<String>> rows) {
         var _ = driver.sendQuery(
@@ -118,9 +129,7 @@ public final class Operator {
                         NodeId.formatSiteName(site),
                         command,
                         rows.stream().limit(1).toList());
-        Consumer<Boolean> outcomeRecorder = commands.beginAttempt(site, command, rows);
-        var _ = driver.sendQuery(Queries.runOperatorCommand(command, rows)).whenComplete((answer, failure) -> {
-            outcomeRecorder.accept(failure == null);
+        var _ = sendCommand(command, rows).whenComplete((answer, failure) -> {
             if (failure == null || isFinal.test(failure)) {
                 String text = failure == null ? answer : failure.toString();
                 cluster.getRecorder()

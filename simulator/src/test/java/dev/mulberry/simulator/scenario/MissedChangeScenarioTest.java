@@ -109,13 +109,12 @@ class MissedChangeScenarioTest extends OperatorScenario {
 
     @ParameterizedTest
     @CsvSource({
-        "close, cancel-postings, 8, 30",
-        "accounts.disable, dealer-1, 8, 30",
-        "close, cancel-postings, 9, 0",
-        "accounts.disable, dealer-1, 9, 0"
+        "close, cancel-postings, 8",
+        "accounts.disable, dealer-1, 8",
+        "close, cancel-postings, 20",
+        "accounts.disable, dealer-1, 20"
     })
-    void upToEightMissedChangesSpareWhatTheOtherSideAcceptedAfterThem(
-            String command, String argument, int changeCount, long expectedQuantity) {
+    void missedChangesSpareWhatTheOtherSideAcceptedAfterThem(String command, String argument, int changeCount) {
         SimulatedClient dealer = connectDealer("a");
         dropMessages(Links.around("c"));
         for (int day = 0; day < changeCount; day++) {
@@ -125,7 +124,7 @@ class MissedChangeScenarioTest extends OperatorScenario {
         postOffer(dealer, 30);
         healLinks();
 
-        assertThat(buy(connectTrader("c"), 1_000)).isEqualTo(expectedQuantity);
+        assertThat(buy(connectTrader("c"), 1_000)).isEqualTo(30);
     }
 
     /** A scope has slots for eight. */
