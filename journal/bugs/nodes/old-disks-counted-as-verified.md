@@ -51,3 +51,8 @@ Test: `ContinuityRecordTest`.
 ## What held
 
 Restores of only `wal/` or only `history/` sold nothing twice. Nor did a power loss with a rotated operator secret, in sites of one and five nodes.
+Kills at random moments, also during starts and with a rebooted minority, needed no command and lost no accepted fill: 17 rounds in a group of three
+with `log_io_uring`, and 8 in a group of five. Nor did 12 kills of a whole site of five nodes during removals and additions, or a minority on copies that were taken while it ran.
+
+Two simulator seeds had left a recovered follower without its history, 20 s after the heal. The start rule was suspected, but the follower was copying about 2.5 MB that floods of
+mass cancels had written, through scaled-down buffers, at a steady 0.1 and 0.3 MB/s. With a longer limit, for the diagnosis only, both seeds passed, 9 and 5 s later.

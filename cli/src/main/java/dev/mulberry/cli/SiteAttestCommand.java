@@ -109,9 +109,10 @@ final class SiteAttestCommand implements Callable<Integer> {
                 return;
             }
             if (System.nanoTime() - startNanos > LEADER_TIMEOUT.toNanos()) {
-                throw new IllegalStateException(leaderlessCount + " groups have no leader after "
-                        + LEADER_TIMEOUT.toSeconds() + " s. See `mulberry status --site " + siteName
-                        + "`, and repeat the command once the missing nodes have started");
+                throw new IllegalStateException(
+                        leaderlessCount + " groups have no leader after "
+                                + LEADER_TIMEOUT.toSeconds() + " s. See `mulberry status --site " + siteName
+                                + "`. Start any missing nodes, put back the current directories of any skipped logs, and repeat the command");
             }
             nodes.stream()
                     .filter(node -> node.replicas().stream().anyMatch(SiteAttestCommand::isWaiting))
