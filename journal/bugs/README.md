@@ -103,6 +103,7 @@
 - [A follower truncated an ordinary export](commands/follower-truncated-export.md)
 - [Commands resolved host names once](commands/host-names-resolved-once.md)
 - [`accounts load` set limits on the account `operator`](commands/load-limits-initial-operator.md)
+- [Numbers, headers, prices and dates in their usual forms were refused](commands/ordinary-input-was-refused.md)
 - [`mulberry cancel` exited with 0 before the cancel was final](commands/pending-cancel-exit-code.md)
 - [A repeated load saved secrets that did not work](commands/unusable-generated-secrets.md)
 - [Commands gave wrong advice about a partitioned site, and a saved file lost a limit](commands/wrong-advice-for-a-partitioned-site.md)

@@ -16,7 +16,8 @@ final class ChangesCommand extends SessionCommand {
     @Option(
             names = "--since",
             paramLabel = "TIME",
-            description = "Leave out changes before this time, such as 2027-01-08T00:00:00Z.")
+            converter = TimeConverter.LowerBound.class,
+            description = "Leave out changes before this UTC date or time, such as 2027-01-08 or 2027-01-08T09:30Z.")
     private Instant sinceTime = Instant.MIN;
 
     @Option(

@@ -14,7 +14,7 @@ import org.apache.commons.validator.routines.checkdigit.SedolCheckDigit;
 /**
  * Finds damaged CUSIPs, ISINs and SEDOLs among a venue's symbols. A symbol alone cannot show its damage, because any
  * text may be a symbol. So a scheme applies only if most of the symbols that resemble it have its check digit, which
- * one in ten has by chance.
+ * one in ten has by chance, or if the column is named after it.
  */
 final class IdentifierCheck {
     /** A scheme, whose {@code shape} also matches an identifier without its leading zeros or in another letter case. */
@@ -51,9 +51,16 @@ final class IdentifierCheck {
             new Scheme("SEDOL", 7, "\\d{5,7}|[0-9B-Z&&[^EIOU]]{6}\\d", SedolCheckDigit.SEDOL_CHECK_DIGIT));
 
     private final List<Scheme> usedSchemes = new ArrayList<>();
+    private final Optional<Scheme> declaredScheme;
 
-    /** @param symbolSets the sets in any of which a scheme may be in use, such as a file's symbols and the venue's */
-    IdentifierCheck(List<Collection<String>> symbolSets) {
+    /**
+     * @param symbolSets the sets in any of which a scheme may be in use, such as a file's symbols and the venue's
+     * @param column the name of the symbols' column; if it is a scheme's, every symbol must be valid in that scheme
+     */
+    IdentifierCheck(List<Collection<String>> symbolSets, String column) {
+        declaredScheme = SCHEMES.stream()
+                .filter(scheme -> scheme.name().equalsIgnoreCase(column))
+                .findFirst();
         for (Scheme scheme : SCHEMES) {
             if (symbolSets.stream().map(this::listUnexplainedSymbols).anyMatch(scheme::isUsedBy)) {
                 usedSchemes.add(scheme);
@@ -71,9 +78,11 @@ final class IdentifierCheck {
 
     /** Returns what is wrong with {@code symbol} as a verb phrase, unless it is valid or resembles no scheme in use. */
     Optional<String> describeDamage(String symbol) {
-        List<Scheme> schemes = usedSchemes.stream()
-                .filter(scheme -> scheme.resemblesIdentifier(symbol))
-                .toList();
+        List<Scheme> schemes = declaredScheme
+                .map(List::of)
+                .orElseGet(() -> usedSchemes.stream()
+                        .filter(scheme -> scheme.resemblesIdentifier(symbol))
+                        .toList());
         if (schemes.isEmpty()
                 || schemes.stream()
                         .anyMatch(scheme -> scheme.restoreIdentifier(symbol).equals(Optional.of(symbol)))) {
@@ -86,6 +95,7 @@ final class IdentifierCheck {
                                 "looks like the " + scheme.name() + " " + identifier + " as a spreadsheet changes it")
                         .stream())
                 .findFirst()
+                .or(() -> declaredScheme.map(scheme -> "is not a valid " + scheme.name()))
                 .or(() -> Optional.of("looks like the other "
                         + schemes.getFirst().name() + "s, but has a wrong length or check digit"));
     }

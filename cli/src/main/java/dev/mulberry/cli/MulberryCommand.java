@@ -1,8 +1,9 @@
 package dev.mulberry.cli;
 
 import java.io.PrintWriter;
-import java.nio.file.FileSystemException;
-import java.util.Objects;
+import java.time.Instant;
+import java.util.Currency;
+import java.util.Locale;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
@@ -65,9 +66,20 @@ public final class MulberryCommand {
     public static CommandLine createCommandLine() {
         MulberryCommand command = new MulberryCommand();
         return new CommandLine(command)
+                .registerConverter(Instant.class, new TimeConverter())
+                .registerConverter(Currency.class, MulberryCommand::parseCurrency)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionStrategy(MulberryCommand::executeCommand)
                 .setExecutionExceptionHandler((error, commandLine, _) -> command.reportError(error, commandLine));
+    }
+
+    private static Currency parseCurrency(String text) {
+        try {
+            return Currency.getInstance(text.toUpperCase(Locale.ROOT));
+        } catch (IllegalArgumentException _) {
+            throw new CommandLine.TypeConversionException(
+                    "'" + text + "' is not an ISO 4217 currency code such as USD");
+        }
     }
 
     private static int executeCommand(ParseResult root) {
@@ -104,9 +116,7 @@ public final class MulberryCommand {
         if (cause != null && (error instanceof CompletionException || error instanceof ExecutionException)) {
             return reportError(cause, commandLine);
         }
-        // The message of most file system exceptions is only the path.
-        String message = error instanceof FileSystemException ? error.toString() : error.getMessage();
-        commandLine.getErr().println("mulberry: " + Objects.requireNonNullElse(message, error.toString()));
+        commandLine.getErr().println("mulberry: " + ErrorMessages.describeError(error));
         if (printStackTrace) {
             error.printStackTrace(commandLine.getErr());
         }

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** The CSV files of instruments and accounts. A file is checked in full, with line numbers, before any of it is sent. */
 final class ReferenceFiles {
     private static final String SYMBOL = "symbol";
+    private static final List<String> SYMBOL_ALIASES = List.of("isin", "cusip");
     private static final String TICK_SIZE = "tick_size";
     private static final String LOT_SIZE = "lot_size";
     private static final String MIN_QUANTITY = "min_quantity";
@@ -60,10 +61,12 @@ final class ReferenceFiles {
         Map<String, String> spellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         existingSymbols.forEach(symbol -> spellings.put(symbol, symbol));
         Map<String, InstrumentDefinition> instrumentsBySymbol = new LinkedHashMap<>();
-        IdentifierCheck identifiers = new IdentifierCheck(List.of(existingSymbols, listSymbols(file)));
+        String symbolColumn = CsvFile.resolveColumn(file, SYMBOL, SYMBOL_ALIASES, ignoredColumns);
+        IdentifierCheck identifiers =
+                new IdentifierCheck(List.of(existingSymbols, listSymbols(file, symbolColumn)), symbolColumn);
         List<String> notes = CsvFile.readRows(
-                file, List.of(SYMBOL), List.of(TICK_SIZE, LOT_SIZE, MIN_QUANTITY), ignoredColumns, row -> {
-                    String symbol = row.getRequiredText(SYMBOL);
+                file, List.of(symbolColumn), List.of(TICK_SIZE, LOT_SIZE, MIN_QUANTITY), ignoredColumns, row -> {
+                    String symbol = row.getRequiredText(symbolColumn);
                     if (!Instrument.isValidSymbol(symbol)) {
                         throw new IllegalArgumentException(Instrument.describeInvalidSymbol(symbol));
                     }
@@ -132,10 +135,10 @@ final class ReferenceFiles {
         return text.toString();
     }
 
-    private static Set<String> listSymbols(Path file) throws IOException {
+    private static Set<String> listSymbols(Path file, String symbolColumn) throws IOException {
         Set<String> symbols = new HashSet<>();
-        CsvFile.scanRows(file, List.of(SYMBOL), row -> {
-            symbols.add(row.getText(SYMBOL));
+        CsvFile.scanRows(file, List.of(symbolColumn), row -> {
+            symbols.add(row.getText(symbolColumn));
             return true;
         });
         return symbols;

@@ -26,7 +26,11 @@ final class TradingCommands {
         @Option(names = "--side", required = true, paramLabel = "buy|sell", description = "What this account does.")
         private Side side = Side.NULL_VAL;
 
-        @Option(names = "--price", required = true, description = "A decimal with up to 8 places.")
+        @Option(
+                names = "--price",
+                required = true,
+                converter = PriceConverter.class,
+                description = PriceConverter.DESCRIPTION)
         private BigDecimal price = BigDecimal.ZERO;
 
         @Option(names = "--quantity", required = true, description = "A positive integer.")
@@ -102,7 +106,10 @@ final class TradingCommands {
         @Parameters(index = "1", paramLabel = "TARGET_ID", description = "The posting's request id.")
         private long targetRequestId;
 
-        @Option(names = "--price", description = "The new price.")
+        @Option(
+                names = "--price",
+                converter = PriceConverter.class,
+                description = "The new price. " + PriceConverter.DESCRIPTION)
         private @Nullable BigDecimal price;
 
         @Option(names = "--quantity", description = "The new lifetime total, which includes fills.")

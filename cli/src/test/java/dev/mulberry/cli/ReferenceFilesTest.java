@@ -40,6 +40,35 @@ class ReferenceFilesTest {
                 .hasMessageContainingAll(expectedCause, "--accept-symbol");
     }
 
+    @ParameterizedTest
+    @CsvSource({"ISIN, US0378331005", "Cusip, 037833100"})
+    void identifierColumnIsTheSymbolColumn(String column, String symbol) throws IOException {
+        assertThat(readInstruments(column + ",lot_size\n" + symbol + ",\"1,000\"", Set.of(), Set.of()))
+                .containsExactly(new InstrumentDefinition(symbol, null, 1000L, null));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            CUSIP       | 37833100               | line 2: symbol '37833100' looks like the CUSIP 037833100
+            ISIN        | US0378331006           | line 2: symbol 'US0378331006' is not a valid ISIN
+            ISIN        | 037833100              | is not a valid ISIN
+            ISIN,CUSIP  | US0378331005,037833100 | each could be the symbol
+            symbol,ISIN | AAPL,US0378331005      | unknown column 'isin'
+            """)
+    void identifierColumnIsRefusedIfDamagedOrAmbiguous(String header, String row, String expectedMessage) {
+        assertThatThrownBy(() -> readInstruments(header + "\n" + row, Set.of(), Set.of()))
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void ignoringOneIdentifierColumnSelectsTheOther() throws IOException {
+        Path file = Files.writeString(instrumentDirectory.resolve("bonds.csv"), "ISIN;CUSIP\nUS0378331005;037833100");
+
+        assertThat(ReferenceFiles.readInstruments(file, List.of("ISIN"), Set.of(), Set.of(), _ -> {}))
+                .extracting(InstrumentDefinition::symbol)
+                .containsExactly("037833100");
+    }
+
     @Test
     void identifierIsJudgedByTheSymbolsThatTheVenueHas() throws IOException {
         assertThat(readSymbols("38259P509", Set.of(), Set.of())).hasSize(1);

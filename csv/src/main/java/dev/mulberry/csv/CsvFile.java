@@ -12,10 +12,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -164,6 +166,31 @@ public final class CsvFile {
         readRecords(file, findHeader(file, requiredColumns, List.of()), handler);
     }
 
+    /**
+     * Returns the name under which {@code file} has a required column: {@code column}, or else one of its {@code aliases}.
+     * Without any of them it returns {@code column}, which a read then reports as missing.
+     *
+     * @throws IllegalArgumentException if the file has several of the aliases instead of {@code column}
+     */
+    public static String resolveColumn(Path file, String column, List<String> aliases, List<String> ignoredColumns)
+            throws IOException {
+        List<String> ignoredNames =
+                ignoredColumns.stream().map(CsvFile::normalizeColumn).toList();
+        Set<String> names = listHeaderCandidates(file, ignoredNames).stream()
+                .flatMap(candidate -> candidate.columns().stream())
+                .filter(name -> !ignoredNames.contains(name))
+                .collect(Collectors.toSet());
+        List<String> foundAliases = aliases.stream().filter(names::contains).toList();
+        if (names.contains(column) || foundAliases.isEmpty()) {
+            return column;
+        }
+        if (foundAliases.size() > 1) {
+            throw new IllegalArgumentException(file + " has the columns " + String.join(" and ", foundAliases)
+                    + ", and each could be the " + column + "; ignore or delete all but one");
+        }
+        return foundAliases.getFirst();
+    }
+
     private static void readRecords(Path file, Header header, Predicate<CsvRow> handler) throws IOException {
         try (CsvReader<CsvRecord> reader = openReader(file, header.separator())) {
             for (CsvRecord record : reader) {
@@ -202,10 +229,29 @@ public final class CsvFile {
 
     private static Header findHeader(Path file, List<String> requiredColumns, List<String> ignoredColumns)
             throws IOException {
+        List<String> fewestMissing = requiredColumns;
+        for (Header candidate : listHeaderCandidates(file, ignoredColumns)) {
+            List<String> missing = requiredColumns.stream()
+                    .filter(column -> !candidate.columns().contains(column))
+                    .toList();
+            if (missing.isEmpty()) {
+                requireDistinctColumns(file, candidate.columns());
+                return candidate;
+            }
+            if (missing.size() < fewestMissing.size()) {
+                fewestMissing = missing;
+            }
+        }
+        throw new IllegalArgumentException(file + " has no header row with the columns "
+                + String.join(",", requiredColumns) + "; missing: " + String.join(",", fewestMissing));
+    }
+
+    /** Returns the first rows of {@code file}, as read with each separator in turn. */
+    private static List<Header> listHeaderCandidates(Path file, List<String> ignoredColumns) throws IOException {
         if (!Files.isRegularFile(file)) {
             throw new IllegalArgumentException(file + " does not exist or is not a regular file");
         }
-        List<String> fewestMissing = requiredColumns;
+        List<Header> candidates = new ArrayList<>();
         for (char separator : SEPARATORS) {
             try (CsvReader<CsvRecord> reader = openReader(file, separator)) {
                 Iterator<CsvRecord> records = reader.iterator();
@@ -214,23 +260,13 @@ public final class CsvFile {
                     List<String> columns = record.getFields().stream()
                             .map(CsvFile::normalizeColumn)
                             .toList();
-                    List<String> missing = requiredColumns.stream()
-                            .filter(column -> !columns.contains(column))
-                            .toList();
-                    if (missing.isEmpty()) {
-                        requireDistinctColumns(file, columns);
-                        return new Header(separator, record.getStartingLineNumber(), columns, ignoredColumns);
-                    }
-                    if (missing.size() < fewestMissing.size()) {
-                        fewestMissing = missing;
-                    }
+                    candidates.add(new Header(separator, record.getStartingLineNumber(), columns, ignoredColumns));
                 }
             } catch (CsvParseException e) {
-                // Quoted fields parse only with the right separator, so the header is not in this reading.
+                // Quoted fields parse only with the right separator, so the header is not in the rest of this reading.
             }
         }
-        throw new IllegalArgumentException(file + " has no header row with the columns "
-                + String.join(",", requiredColumns) + "; missing: " + String.join(",", fewestMissing));
+        return candidates;
     }
 
     private static void requireKnownColumns(Path file, Header header, List<String> knownColumns) {

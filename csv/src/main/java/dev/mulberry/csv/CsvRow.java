@@ -8,9 +8,14 @@ import java.util.regex.Pattern;
 /** One data row. Each getter throws {@link IllegalArgumentException} naming the column and the invalid value. */
 public final class CsvRow {
     /** Three zeros after the mark are excluded, because {@code 1.000} may mean one thousand. */
-    private static final Pattern INTEGER_WITH_ZERO_FRACTION = Pattern.compile("([+-]?\\d{1,18})[.,]0{1,2}");
+    private static final Pattern INTEGER = Pattern.compile("([+-]?\\d{1,18})([.,]0{1,2})?");
 
     private static final Pattern SCIENTIFIC_NOTATION = Pattern.compile("[+-]?\\d([.,]\\d+)?[eE]\\+?(0?\\d|1[0-7])");
+
+    /** Programs shorten round numbers so. A spreadsheet's formats round to three digits, or from 1E+11 on to six. */
+    private static final Pattern ROUND_NUMBER = Pattern.compile("[+-]?\\d([.,][1-9])?[eE]\\+?(0?\\d|10)");
+
+    private static final Pattern DECIMAL_COMMA = Pattern.compile("[+-]?(\\d+|[\\d.]+\\.\\d{3}),\\d+([eE][+-]?\\d+)?");
     private static final Pattern THOUSANDS_COMMA = Pattern.compile("[+-]?[1-9]\\d{0,2},\\d{3}");
 
     private final CsvFile.Header header;
@@ -68,15 +73,20 @@ public final class CsvRow {
         try {
             return Long.parseLong(text);
         } catch (NumberFormatException _) {
-            Matcher matcher = INTEGER_WITH_ZERO_FRACTION.matcher(text);
-            if (matcher.matches()) {
-                return Long.parseLong(matcher.group(1));
-            }
             if (SCIENTIFIC_NOTATION.matcher(text).matches()) {
                 return parseScientificInteger(column, text);
             }
+            if (DigitGroups.isAmbiguous(text) && !(text.contains(",") && usesThousandsComma())) {
+                throw new IllegalArgumentException(column + " '" + text + "' is ambiguous, because its mark may be a"
+                        + " decimal separator; write the integer without it, such as "
+                        + DigitGroups.removeSeparators(text));
+            }
+            Matcher matcher = INTEGER.matcher(DigitGroups.removeSeparators(text));
+            if (matcher.matches()) {
+                return Long.parseLong(matcher.group(1));
+            }
             throw new IllegalArgumentException(
-                    describeField(column) + " is not a 64-bit integer without thousands separators");
+                    describeField(column) + " is not a 64-bit integer; write a whole number such as 5000000");
         }
     }
 
@@ -92,10 +102,10 @@ public final class CsvRow {
                     + " or " + text.replace(",", ""));
         }
         try {
-            return new BigDecimal(text.replace(',', '.'));
+            String ungroupedText = DigitGroups.isAmbiguous(text) ? text : DigitGroups.removeSeparators(text);
+            return new BigDecimal(ungroupedText.replace(',', '.'));
         } catch (NumberFormatException _) {
-            throw new IllegalArgumentException(
-                    describeField(column) + " is not a decimal number without thousands separators");
+            throw new IllegalArgumentException(describeField(column) + " is not a decimal number such as 99.875");
         }
     }
 
@@ -127,7 +137,7 @@ public final class CsvRow {
                 if (THOUSANDS_COMMA.matcher(number).matches()) {
                     throw new IllegalArgumentException(
                             "'" + number
-                                    + "' may be one number or two fields; write numbers without thousands separators or leading zeros, and no more fields than the header has");
+                                    + "' may be one number or two fields; quote a number that has thousands separators, write none with leading zeros, and no more fields than the header has");
                 }
             }
         }
@@ -141,12 +151,21 @@ public final class CsvRow {
         return redactsValues ? column : column + " '" + getText(column) + "'";
     }
 
-    /** A spreadsheet rounds 123456789012 to 1.23457E+11, so every digit must be present. */
-    private long parseScientificInteger(String column, String text) {
+    /** Locales with a decimal comma separate fields otherwise, or show that comma in another field of the row. */
+    private boolean usesThousandsComma() {
+        return header.separator() == ','
+                && fields.stream()
+                        .map(CsvRow::stripField)
+                        .noneMatch(field -> DECIMAL_COMMA.matcher(field).matches() && !DigitGroups.isAmbiguous(field));
+    }
+
+    /** A spreadsheet rounds 123456789012 to 1.23457E+11, so every digit must be present unless the number is round. */
+    private static long parseScientificInteger(String column, String text) {
         BigDecimal value = new BigDecimal(text.replace(',', '.'));
-        if (value.scale() < 0 || value.stripTrailingZeros().scale() > 0) {
-            throw new IllegalArgumentException(
-                    describeField(column) + " is rounded or fractional; write all digits of the integer");
+        if ((value.scale() < 0 && !ROUND_NUMBER.matcher(text).matches())
+                || value.stripTrailingZeros().scale() > 0) {
+            throw new IllegalArgumentException(column + " '" + text
+                    + "' is rounded or fractional; format the column as a number, so that all digits are saved");
         }
         return value.longValueExact();
     }

@@ -43,6 +43,26 @@ class CsvFileTest {
                 .containsExactly("5000 at 1.5");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            , | "1,000"        | 99.875     | 1000 at 99.875
+            , | "5,000,000"    | "1,000.25" | 5000000 at 1000.25
+            , | "1,000.00"     | 1.000      | 1000 at 1.000
+            , | 1E+06          | 2          | 1000000 at 2
+            , | 2.5e6          | 2          | 2500000 at 2
+            ; | 5.000.000      | 1.000,25   | 5000000 at 1000.25
+            ; | 5,000,000      | 99,875     | 5000000 at 99.875
+            ; | 1.000,00       | 2          | 1000 at 2
+            ; | 1'000          | 2          | 1000 at 2
+            ; | 1\u00a0000     | 2          | 1000 at 2
+            ; | 1\u202f000     | 2          | 1000 at 2
+            """)
+    void readsFormattedNumbers(String separator, String lotSize, String price, String expectedRow) throws IOException {
+        String text = "lot_size" + separator + "price\n" + lotSize + separator + price;
+
+        assertThat(readRows(text.getBytes(StandardCharsets.UTF_8))).containsExactly(expectedRow);
+    }
+
     @Test
     void refusesAnUnclosedQuoteThatWouldHideTheLaterRows() {
         assertThatIllegalArgumentException()
@@ -62,9 +82,19 @@ class CsvFileTest {
             lot_size,price,Max Qty | 1,2,3    | line 1: unknown column 'max_qty'; the columns are lot_size, price, note
             lot_size,price,      | 1,2,3      | line 2: field 3 has a value, but its column has no name
             lot_size,price,price | 1,2,3      | more than one column named price
-            lot_size,price       | 1.000,2    | line 2: lot_size '1.000' is not a 64-bit integer
+            lot_size,price       | 1.000,2    | line 2: lot_size '1.000' is ambiguous
             lot_size,price       | 1,"99,875" | line 2: price '99,875' is ambiguous
             lot_size,price       | 1.2E+11,2  | is rounded or fractional
+            lot_size,price       | 1.23E+06,2 | line 2: lot_size '1.23E+06' is rounded or fractional; format the column
+            lot_size,price       | 1.00E+06,2 | is rounded or fractional
+            lot_size,price       | 1E+15,2    | is rounded or fractional
+            lot_size,price       | 1.5E+00,2  | is rounded or fractional
+            lot_size;price       | 1,000;2    | line 2: lot_size '1,000' is ambiguous
+            lot_size,price       | "1,000","99,5" | write the integer without it, such as 1000
+            lot_size,price       | "1,00,0",2 | lot_size '1,00,0' is not a 64-bit integer
+            lot_size,price       | "1,000.50",2 | is not a 64-bit integer
+            lot_size,price       | "1,000.000,000",2 | is not a 64-bit integer
+            lot_size,price       | "9,999,999,999,999,999,999",2 | is not a 64-bit integer
             lot_size,price       | 1\b2,2     | 1<control character>2
             lot_size,price       | 1,99,875   | line 2: the row has 3 fields
             lot_size,price       | 1,000      | line 2: '1,000' may be one number or two fields

@@ -153,7 +153,7 @@ public final class TraceReader {
     private static Terms readAmend(CsvRow row) {
         for (String column : List.of("price", "quantity")) {
             // On the wire 0 means "unchanged", which would silently replace the meaning of the row.
-            if (row.hasValue(column) && row.getDecimal(column).signum() == 0) {
+            if (row.hasValue(column) && (column.equals("price") ? readPrice(row) : row.getLong(column)) == 0) {
                 throw new IllegalArgumentException(
                         "an AMEND cannot set " + column + " to 0; leave it empty to keep it, or use CANCEL");
             }
