@@ -98,6 +98,7 @@
 - [A sorted list of symbols lost the rows above its header](commands/csv-symbols-above-header.md)
 - [Damaged identifiers and rounded tick sizes loaded](commands/damaged-identifiers-became-instruments.md)
 - [An export lacked events that were archived while it ran](commands/export-overtaken-by-retention.md)
+- [A pipe to head, and the audit of a trader's export, raised false alarms](commands/false-alarms-of-pipes-and-audits.md)
 - [Three outputs that contradicted another](commands/figures-that-contradicted-each-other.md)
 - [A follower continued its file against another history](commands/follower-of-another-history.md)
 - [A follower truncated an ordinary export](commands/follower-truncated-export.md)

@@ -1,6 +1,9 @@
 package dev.mulberry.cli;
 
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Currency;
 import java.util.Locale;
@@ -52,6 +55,9 @@ import picocli.CommandLine.ScopeType;
             CommandLine.HelpCommand.class,
         })
 public final class MulberryCommand {
+    private static final int S_IFMT = 0xF000;
+    private static final int S_IFIFO = 0x1000;
+
     @Option(names = "--stack-trace", scope = ScopeType.INHERIT, description = "Print the stack trace of an error.")
     private boolean printStackTrace;
 
@@ -88,13 +94,23 @@ public final class MulberryCommand {
         }
         int exitCode = new CommandLine.RunLast().execute(root);
         CommandLine commandLine = root.commandSpec().commandLine();
-        if (exitCode == CommandLine.ExitCode.OK && commandLine.getOut().checkError()) {
+        if (exitCode == CommandLine.ExitCode.OK && commandLine.getOut().checkError() && !isOutputAPipe()) {
             commandLine
                     .getErr()
                     .println("mulberry: the command ran, but standard output is closed or its disk is full");
             return CommandLine.ExitCode.SOFTWARE;
         }
         return exitCode;
+    }
+
+    /** A write to a pipe fails only once its reader, such as {@code head}, has exited and needs no more. */
+    private static boolean isOutputAPipe() {
+        try {
+            int mode = (int) Files.getAttribute(Path.of("/dev/stdout"), "unix:mode");
+            return (mode & S_IFMT) == S_IFIFO;
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     /** Only the last subcommand runs, so {@code history --site b export} would otherwise export from site a. */

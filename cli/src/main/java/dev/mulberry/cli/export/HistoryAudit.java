@@ -33,6 +33,7 @@ public final class HistoryAudit {
     private final PostingAudit postings = new PostingAudit(this::addViolation);
     private long violationCount;
     private long eventCount;
+    private long namedEventCount;
 
     /** Checks the next export. The first must start at the beginning, and each other where the previous one ended. */
     public void checkFile(Path file) throws IOException {
@@ -43,6 +44,8 @@ public final class HistoryAudit {
                         + "; name every earlier export once, oldest first");
             }
         }
+        long earlierViolationCount = violationCount;
+        long earlierNamedEventCount = namedEventCount;
         ExportFormat.readFile(file, row -> {
             if (!row.getText("type").equals(ShardRange.ROW_TYPE)) {
                 checkEvent(
@@ -60,6 +63,12 @@ public final class HistoryAudit {
                         + Arrays.toString(expectedIndexes));
             }
             lastIndexes[range.shard()] = expectedIndexes;
+        }
+        // Other accounts may not see every event, so the gaps in their exports are no violations.
+        if (violationCount > earlierViolationCount && namedEventCount == earlierNamedEventCount) {
+            throw new IllegalArgumentException(
+                    file + " is incomplete and names no account, like a trader's or"
+                            + " dealer's export; audit needs an operator's, so run history export with an operator's --account");
         }
     }
 
@@ -81,6 +90,9 @@ public final class HistoryAudit {
 
     private void checkEvent(ExportRow row, Matcher eventId) {
         eventCount++;
+        if (!row.getText("account").isEmpty()) {
+            namedEventCount++;
+        }
         String site = eventId.group("site");
         int origin = site.charAt(0) - 'a';
         int shard = Integer.parseInt(eventId.group("shard"));

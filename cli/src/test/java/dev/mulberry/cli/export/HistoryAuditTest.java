@@ -29,6 +29,7 @@ class HistoryAuditTest {
     private final List<HistoryPage.Event> events = new ArrayList<>();
     private final long[] lastIndexes = new long[3];
     private final String extension;
+    private List<String> accountNames = List.of("operator", "dealer-1");
 
     @TempDir
     private Path directory;
@@ -113,6 +114,15 @@ class HistoryAuditTest {
     void findsARemovedFill() throws Exception {
         addFill(1, 1);
         assertOnlyViolation(removeRow(exportAll(), "b0-0-1"), "found b0-0-2, expected index 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a0-0-", "0-0-"})
+    void asksForAnOperatorsExportInsteadOfCountingHiddenEvents(String hiddenEventIds) throws Exception {
+        accountNames = List.of();
+        Path file = removeRow(exportAll(), hiddenEventIds);
+
+        assertThatThrownBy(() -> auditFiles(file)).hasMessageContainingAll(file.toString(), "needs an operator's");
     }
 
     @Test
@@ -220,7 +230,7 @@ class HistoryAuditTest {
 
     private Path exportEvents(String name, Cursor after, int pageSize) throws Exception {
         Path file = directory.resolve(name + "." + extension);
-        RowFormatter formatter = new RowFormatter(List.of("=A1,\"x\""), List.of("operator", "dealer-1"));
+        RowFormatter formatter = new RowFormatter(List.of("=A1,\"x\""), accountNames);
         new HistoryExporter(query -> CompletableFuture.completedFuture(readPage(query, pageSize)), formatter)
                 .exportHistory(List.of(new ShardRange(0, 1, after, getEnd(), events.size(), 42)), file);
         return file;
