@@ -318,7 +318,7 @@
 - [A file that the quarantine could not take stopped every start](storage/quarantine-copy-blocks-start.md)
 - [A transient read error on most replicas destroyed their snapshots](storage/read-error-on-most-snapshots.md)
 - [A transient read error destroyed a shard's only replica](storage/read-error-without-peers.md)
-- [A read-only archive keeps a node from starting](storage/read-only-archive-prevents-start.md)
+- [A read-only archive kept a node from starting](storage/read-only-archive-prevents-start.md)
 - [Nodes report ready although no replica of a shard can read its snapshot](storage/ready-without-snapshots.md)
 - [A node never archived again after its archive was moved away](storage/removed-archive-directory.md)
 - [Log replay exhausted a small heap](storage/replay-exhausts-heap.md)

@@ -53,6 +53,7 @@ final class DataDirectory implements Closeable {
             lockChannel.close();
             throw e;
         }
+        DirectoryAccess.startArchiveCheck(directory);
         return new DataDirectory(lockChannel);
     }
 

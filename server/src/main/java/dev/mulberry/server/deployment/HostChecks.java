@@ -83,6 +83,8 @@ public final class HostChecks {
     private void checkDisk() {
         try {
             DirectoryAccess.prepareDirectory(node.dataDirectory());
+            DirectoryAccess.findArchiveFault(node.dataDirectory())
+                    .ifPresent(fault -> findings.add(new Finding(Finding.Severity.ERROR, "archive", fault)));
             NativeLibraries.loadLibraries(node.dataDirectory());
             FileSystem fileSystem = new LocalFileSystem(node.dataDirectory());
             long usableMebibytes = fileSystem.getUsableBytes() >> 20;

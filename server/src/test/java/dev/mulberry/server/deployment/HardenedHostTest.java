@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.mulberry.server.JavaCommand;
 import dev.mulberry.storage.Compressor;
@@ -15,8 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Each process has a mount namespace of its own, in which it mounts volumes below the temporary directory. */
 class HardenedHostTest {
@@ -27,9 +24,10 @@ class HardenedHostTest {
 
     /** Takes the first steps of a node, and compresses as its first snapshot would. */
     static final class StartingNode {
-        public static void main(String[] arguments) throws IOException {
+        public static void main(String[] arguments) throws IOException, InterruptedException {
             Path dataDirectory = Path.of("data").toAbsolutePath();
             DirectoryAccess.prepareDirectory(dataDirectory);
+            DirectoryAccess.startArchiveCheck(dataDirectory).join();
             NativeLibraries.loadLibraries(dataDirectory);
             Compressor.compressFrame(new byte[1], 1);
             System.out.print("started");
@@ -50,24 +48,36 @@ class HardenedHostTest {
     }
 
     @Test
-    void refusesAnArchiveOnAReadOnlyVolume() throws Exception {
-        assertThat(startNodeAfter("mkdir volume && mount -t tmpfs -o ro none volume && ln -s ../volume data/archive"))
-                .contains("ConfigurationException", "data/archive, a link to", "volume, is not writable");
+    void refusesAQuarantineOnAReadOnlyVolume() throws Exception {
+        assertThat(startNodeAfter(
+                        "mkdir volume && mount -t tmpfs -o ro none volume && ln -s ../volume data/quarantine"))
+                .contains("ConfigurationException", "data/quarantine, a link to", "volume, is not writable");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The check of the data directory requires a writable archive",
-            withExceptions = MultipleFailuresError.class)
     void startsAlthoughItsArchiveHasBecomeReadOnly() throws Exception {
-        String output = startNodeAfter("mkdir data/archive && mount -t tmpfs -o ro none data/archive");
+        assertThat(startNodeAfter("mkdir data/archive && mount -t tmpfs -o ro none data/archive"))
+                .contains("storage fault", "data/archive is not writable")
+                .endsWith("started");
+    }
 
-        assertAll(() -> assertThat(output).endsWith("started"));
+    @Test
+    void startsAndNamesTheReadOnlyVolumeThatItsArchiveLinksTo() throws Exception {
+        assertThat(startNodeAfter("mkdir volume && mount -t tmpfs -o ro none volume && ln -s ../volume data/archive"))
+                .contains("storage fault", "data/archive, a link to", "volume, is not writable")
+                .endsWith("started");
+    }
+
+    @Test
+    void startsAlthoughItsArchiveVolumeIsMissing() throws Exception {
+        assertThat(startNodeAfter("ln -s ../volume data/archive"))
+                .contains("storage fault", "volume, which does not exist")
+                .endsWith("started");
     }
 
     @Test
     void treatsALinkToAMissingVolumeAsTemporary() throws IOException {
-        Files.createSymbolicLink(directory.resolve("archive"), directory.resolve("volume"));
+        Files.createSymbolicLink(directory.resolve("quarantine"), directory.resolve("volume"));
 
         assertThatThrownBy(() -> DirectoryAccess.prepareDirectory(directory))
                 .isInstanceOf(IOException.class)
