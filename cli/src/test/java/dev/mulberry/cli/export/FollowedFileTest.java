@@ -76,6 +76,7 @@ class FollowedFileTest {
 
         assertThatThrownBy(() -> EventToken.parse(token.substring(0, 9) + "B" + token.substring(10)))
                 .hasMessageContaining("damaged");
+        assertThatThrownBy(() -> EventToken.parse("?")).hasMessageContaining("not an event token");
     }
 
     private Path getCheckpointFile() {

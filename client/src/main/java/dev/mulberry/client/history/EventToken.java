@@ -18,6 +18,8 @@ import java.util.zip.CRC32C;
  */
 public record EventToken(List<Cursor> cursors) {
     private static final byte FORMAT_VERSION = 1;
+    private static final String INVALID_TOKEN_MESSAGE =
+            "the text is damaged, or is not an event token of format " + FORMAT_VERSION;
     private static final int CURSOR_BYTES = Protocol.MAX_SITE_COUNT * Long.BYTES;
     private static final int OVERHEAD_BYTES = 1 + Integer.BYTES;
 
@@ -39,12 +41,16 @@ public record EventToken(List<Cursor> cursors) {
 
     /** Reverses {@link #toString}, and throws {@link IllegalArgumentException} for any other text. */
     public static EventToken parse(String text) {
-        ByteBuffer bytes = ByteBuffer.wrap(Base64.getUrlDecoder().decode(text.strip()));
+        ByteBuffer bytes;
+        try {
+            bytes = ByteBuffer.wrap(Base64.getUrlDecoder().decode(text.strip()));
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(INVALID_TOKEN_MESSAGE, e);
+        }
         if (bytes.limit() % CURSOR_BYTES != OVERHEAD_BYTES
                 || bytes.get() != FORMAT_VERSION
                 || bytes.getInt(bytes.limit() - Integer.BYTES) != computeChecksum(bytes)) {
-            throw new IllegalArgumentException(
-                    "the text is damaged, or is not an event token of format " + FORMAT_VERSION);
+            throw new IllegalArgumentException(INVALID_TOKEN_MESSAGE);
         }
         List<Cursor> cursors = new ArrayList<>();
         while (bytes.remaining() >= CURSOR_BYTES) {
