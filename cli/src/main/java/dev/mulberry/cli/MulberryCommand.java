@@ -63,19 +63,23 @@ public final class MulberryCommand {
 
     public static void main(String[] arguments) {
         // picocli's own writer hides the write errors of System.out.
-        System.exit(createCommandLine()
+        System.exit(createCommandLine(isOutputAPipe())
                 .setOut(new PrintWriter(System.out, /* autoFlush= */ true, System.out.charset()))
                 .execute(arguments));
     }
 
     /** Returns the parser with every subcommand. A subcommand reports an error by throwing with a clear message. */
     public static CommandLine createCommandLine() {
+        return createCommandLine(/* writesToPipe= */ false);
+    }
+
+    private static CommandLine createCommandLine(boolean writesToPipe) {
         MulberryCommand command = new MulberryCommand();
         return new CommandLine(command)
                 .registerConverter(Instant.class, new TimeConverter())
                 .registerConverter(Currency.class, MulberryCommand::parseCurrency)
                 .setCaseInsensitiveEnumValuesAllowed(true)
-                .setExecutionStrategy(MulberryCommand::executeCommand)
+                .setExecutionStrategy(root -> executeCommand(root, writesToPipe))
                 .setExecutionExceptionHandler((error, commandLine, _) -> command.reportError(error, commandLine));
     }
 
@@ -88,13 +92,13 @@ public final class MulberryCommand {
         }
     }
 
-    private static int executeCommand(ParseResult root) {
+    private static int executeCommand(ParseResult root, boolean writesToPipe) {
         for (ParseResult parent = root; parent.hasSubcommand(); parent = parent.subcommand()) {
             rejectIgnoredArguments(parent);
         }
         int exitCode = new CommandLine.RunLast().execute(root);
         CommandLine commandLine = root.commandSpec().commandLine();
-        if (exitCode == CommandLine.ExitCode.OK && commandLine.getOut().checkError() && !isOutputAPipe()) {
+        if (exitCode == CommandLine.ExitCode.OK && commandLine.getOut().checkError() && !writesToPipe) {
             commandLine
                     .getErr()
                     .println("mulberry: the command ran, but standard output is closed or its disk is full");
