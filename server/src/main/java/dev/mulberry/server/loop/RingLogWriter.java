@@ -3,6 +3,7 @@ package dev.mulberry.server.loop;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.server.os.DsyncFile;
 import dev.mulberry.server.os.IoUring;
+import dev.mulberry.server.os.ResumableWrite;
 import dev.mulberry.storage.wal.WriteAheadLog;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoRegistration;
@@ -42,6 +43,8 @@ final class RingLogWriter implements Closeable {
     private enum State {
         IDLE,
         SUBMITTED,
+        /** Part or all of the exported batch is unwritten, and nothing is in flight. */
+        AWAITING_RETRY,
         /** The writer thread owns the log, the ring and the file. */
         DELEGATED,
         FAILED
@@ -52,10 +55,12 @@ final class RingLogWriter implements Closeable {
     private final LoopThread loop;
     private final Function<String, Path> pathResolver;
     private final IoUring ring;
+    private final ResumableWrite write;
     private final UnsafeBuffer buffer;
     private @Nullable DsyncFile file;
     private boolean mayUseDirectIo;
     private long batchStartNanos;
+    private long retryNanos;
     private volatile State state = State.IDLE;
 
     /** Call before {@code loop} starts. Throws if the system has no io_uring. */
@@ -69,6 +74,7 @@ final class RingLogWriter implements Closeable {
         this.loop = loop;
         this.pathResolver = pathResolver;
         ring = IoUring.createRing();
+        write = new ResumableWrite(ring);
         buffer = new UnsafeBuffer(BufferUtil.allocateDirectAligned(BUFFER_BYTES, BLOCK_BYTES));
         batchStartNanos = getNowNanos() - MIN_INTERVAL_NANOS;
     }
@@ -93,15 +99,18 @@ final class RingLogWriter implements Closeable {
         });
     }
 
-    /** Reports the submitted batch as durable if its write has ended. */
+    /** Reports the submitted batch as durable once all of its bytes are written. */
     void pollCompletion() {
         if (state != State.SUBMITTED || !ring.hasCompletion()) {
             return;
         }
-        int result = ring.takeCompletion();
-        if (result != log.getBatchBytes()) {
-            String outcome = result < 0 ? "failed with errno " + -result : "ended after " + result + " bytes";
-            reportFailure(new IOException("a write of " + log.getBatchBytes() + " bytes to " + file + " " + outcome));
+        try {
+            if (!write.takeCompletion()) {
+                scheduleRetry();
+                return;
+            }
+        } catch (IOException e) {
+            reportFailure(e);
             return;
         }
         log.completeExportedBatch();
@@ -109,14 +118,24 @@ final class RingLogWriter implements Closeable {
         state = State.IDLE;
     }
 
-    /** Returns when {@link #submitDueBatch} can start a batch. The loop is woken if that time becomes earlier. */
+    /** Returns when {@link #submitDueBatch} can start or resume a batch. The loop is woken if that time becomes earlier. */
     long getDeadlineNanos() {
+        if (state == State.AWAITING_RETRY) {
+            return retryNanos;
+        }
         return state == State.IDLE && log.hasPendingRecords() ? batchStartNanos + MIN_INTERVAL_NANOS : Loop.NO_DEADLINE;
     }
 
     void submitDueBatch() {
         long nowNanos = getNowNanos();
-        if (nowNanos < getDeadlineNanos() || !log.collectBatch()) {
+        if (nowNanos < getDeadlineNanos()) {
+            return;
+        }
+        if (state == State.AWAITING_RETRY) {
+            submitRemainder();
+            return;
+        }
+        if (!log.collectBatch()) {
             return;
         }
         batchStartNanos = nowNanos;
@@ -125,12 +144,25 @@ final class RingLogWriter implements Closeable {
             writer.wakeThread();
             return;
         }
+        write.resetRange(log.exportBatch(buffer), buffer.addressOffset(), log.getBatchBytes());
+        submitRemainder();
+    }
+
+    private void submitRemainder() {
         try {
-            ring.submitWrite(log.exportBatch(buffer), buffer.addressOffset(), log.getBatchBytes());
-            state = State.SUBMITTED;
+            if (write.submitRemainder()) {
+                state = State.SUBMITTED;
+            } else {
+                scheduleRetry();
+            }
         } catch (IOException e) {
             reportFailure(e);
         }
+    }
+
+    private void scheduleRetry() {
+        retryNanos = getNowNanos() + MIN_INTERVAL_NANOS;
+        state = State.AWAITING_RETRY;
     }
 
     /** Commits the delegated batch and opens its segment, or returns false if there is none. Call on the writer thread. */
@@ -168,7 +200,7 @@ final class RingLogWriter implements Closeable {
 
     private void reportFailure(IOException failure) {
         state = State.FAILED;
-        loop.stopOnFailure(failure);
+        loop.stopOnFailure(new IOException(file + ": " + failure.getMessage(), failure));
     }
 
     private long getNowNanos() {

@@ -12,7 +12,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * A Linux io_uring with at most one write in flight. One thread submits all writes. The kernel posts a completion when that
  * thread next returns from any system call, and wakes the thread if it sleeps.
  */
-public final class IoUring implements Closeable {
+public final class IoUring implements WriteQueue, Closeable {
     private static final Set<String> ARCHITECTURES = Set.of("amd64", "aarch64");
     private static final long SYS_IO_URING_SETUP = 425;
     private static final long SYS_IO_URING_ENTER = 426;
@@ -102,24 +102,28 @@ public final class IoUring implements Closeable {
         submissionEntry.putByte(SQE_FLAGS, file.isDirect() ? 0 : IOSQE_ASYNC);
     }
 
-    /** Starts a write. The memory at {@code sourceAddress} must stay unchanged until its completion. */
-    public void submitWrite(long position, long sourceAddress, int length) throws IOException {
+    @Override
+    public int submitWrite(long position, long sourceAddress, int length) {
         submissionEntry.putLong(SQE_POSITION, position);
         submissionEntry.putLong(SQE_ADDRESS, sourceAddress);
         submissionEntry.putInt(SQE_LENGTH, length);
         rings.putIntRelease(submissionTailOffset, submissionCount + 1);
-        if (submitEntries() != 1) {
-            throw new IOException("io_uring_enter did not accept the write at position " + position);
+        int result = (int) enterFunction.tryCallLong(SYS_IO_URING_ENTER, descriptor, 1, 0, 0, 0);
+        if (result == 1) {
+            submissionCount++;
+        } else {
+            // The kernel reads the tail only inside io_uring_enter. A later call must not submit the refused entry.
+            rings.putIntRelease(submissionTailOffset, submissionCount);
         }
-        submissionCount++;
+        return result;
     }
 
-    /** Returns whether the write has ended. Makes no system call. */
+    @Override
     public boolean hasCompletion() {
         return rings.getIntVolatile(completionTailOffset) != completionCount;
     }
 
-    /** Removes the completion, and returns the number of bytes written or a negated {@code errno}. */
+    @Override
     public int takeCompletion() {
         int index = completionCount & rings.getInt(completionMaskOffset);
         int result = rings.getInt(completionEntriesOffset + index * CQE_BYTES + CQE_RESULT);
@@ -130,7 +134,7 @@ public final class IoUring implements Closeable {
     /** Sets the CPUs of new kernel workers, which take the writes that would block. Call on the submitting thread. */
     public void restrictWorkers(List<Integer> cpus) throws IOException {
         // A thread has no worker pool before its first submission, which may be empty.
-        submitEntries();
+        enterFunction.callLong(SYS_IO_URING_ENTER, descriptor, 1, 0, 0, 0);
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment mask = CpuAffinity.allocateMask(arena, cpus);
             new LibcFunction("syscall", "io_uring_register")
@@ -153,10 +157,6 @@ public final class IoUring implements Closeable {
         unmapRegion(rings);
         unmapRegion(submissionEntry);
         new LibcFunction("close", "closing an io_uring").callInt(descriptor, 0, 0);
-    }
-
-    private long submitEntries() throws IOException {
-        return enterFunction.callLong(SYS_IO_URING_ENTER, descriptor, 1, 0, 0, 0);
     }
 
     private void mapRegion(UnsafeBuffer region, long offset) throws IOException {

@@ -43,6 +43,12 @@ final class LibcFunction {
         return checkResult(invokeHandle(first, second, third, fourth, fifth, sixth));
     }
 
+    /** Like {@link #callLong}, but returns a negated {@code errno} on failure. */
+    long tryCallLong(long first, long second, long third, long fourth, long fifth, long sixth) {
+        long result = invokeHandle(first, second, third, fourth, fifth, sixth);
+        return result == -1 ? -callState.get(JAVA_INT, 0) : result;
+    }
+
     private long invokeHandle(long first, long second, long third, long fourth, long fifth, long sixth) {
         try {
             return (long) HANDLE.invokeExact(address, callState, first, second, third, fourth, fifth, sixth);

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
@@ -95,10 +96,40 @@ class RingLogWriterTest {
     }
 
     @Test
-    void aShortWriteStopsTheNodeAndIsNotDurable() throws Exception {
-        try (var _ = createPipe();
+    void aShortWriteIsDurableOnlyAfterItsRemainderIsWritten() throws Exception {
+        try (RandomAccessFile pipe = createPipe();
                 Fixture fixture = startWritingToPipe()) {
-            fixture.assertWriteFails(2 * PIPE_BYTES, "ended after " + PIPE_BYTES + " bytes");
+            AtomicInteger syncCount = new AtomicInteger();
+            fixture.log.setSyncListener(_ -> syncCount.incrementAndGet());
+            WalAppender appender = fixture.appenders.getFirst();
+            long position = fixture.appendRecord(0, 0, 3 * PIPE_BYTES);
+            pipe.readFully(new byte[2 * PIPE_BYTES]);
+            long partialPosition = appender.getDurablePosition();
+            int partialSyncCount = syncCount.get();
+
+            pipe.readFully(new byte[fixture.log.getBatchBytes() - 2 * PIPE_BYTES]);
+            fixture.commits.acquire();
+
+            assertThat(partialPosition).isLessThan(position);
+            assertThat(partialSyncCount).isZero();
+            assertThat(appender.getDurablePosition()).isEqualTo(position);
+            assertThat(syncCount).hasValue(1);
+            assertThat(fixture.failure).isNotDone();
+        }
+    }
+
+    @Test
+    void aFailureAfterAShortWriteStopsTheNodeAndIsNotDurable() throws Exception {
+        Fixture fixture;
+        long position;
+        try (RandomAccessFile pipe = createPipe()) {
+            fixture = startWritingToPipe();
+            position = fixture.appendRecord(0, 0, 3 * PIPE_BYTES);
+            pipe.readFully(new byte[PIPE_BYTES]);
+        }
+        try (fixture) {
+            assertThat(fixture.failure.get()).hasMessageContaining("failed with errno 32");
+            assertThat(fixture.appenders.getFirst().getDurablePosition()).isLessThan(position);
         }
     }
 
