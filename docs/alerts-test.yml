@@ -121,3 +121,14 @@ tests:
       - expr: count by (alertname, severity, site) (ALERTS{alertstate="firing"})
         eval_time: 2m
         exp_samples: [{labels: '{alertname="MulberryCertificateExpiryImminent", severity="critical", site="c"}', value: 1}]
+  # Node c1 waits at its start, c2 is drained, and c3 starts within two minutes.
+  - interval: 10s
+    input_series:
+      - {series: 'mulberry_ready{site="c", instance="c1"}', values: 0x30}
+      - {series: 'mulberry_ready{site="c", instance="c2"}', values: 0x30}
+      - {series: 'mulberry_draining{site="c", instance="c2"}', values: 1x30}
+      - {series: 'mulberry_ready{site="c", instance="c3"}', values: 0x11 1x18}
+    promql_expr_test:
+      - expr: count by (alertname, severity, instance) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: [{labels: '{alertname="MulberryNodeNotReady", severity="warning", instance="c1"}', value: 1}]

@@ -91,6 +91,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is down. A second failure at site {{ $labels.site }} can stop shards."
+      # It answers scrapes, but waits at its start or has stalled. MulberryReplicasBehind covers a node that is catching up.
+      - alert: MulberryNodeNotReady
+        expr: >-
+          mulberry_ready == 0
+          unless on (instance) (mulberry_draining == 1 or mulberry_replica_caught_up == 0)
+          unless on (site) ALERTS{alertname=~"MulberryShardWithoutLeader|MulberrySiteAwaitsAttestation"}
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} runs but is not ready. Its /health/ready names the cause."
       - alert: MulberryRequestsRefused
         expr: sum by (site, reason) (rate(mulberry_refusals_total{reason=~"overloaded|unavailable"}[1m])) > 1
         for: 2m

@@ -15,8 +15,11 @@ import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryPoolAllocationMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmRuntimeInfoMetric;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.Collector;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import java.io.IOException;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -43,6 +46,15 @@ public final class MonitoringServer implements AutoCloseable {
         JvmCompilationMetrics.builder().register(registry);
         JvmRuntimeInfoMetric.builder().register(registry);
         ProcessMetrics.builder().register(registry);
+        // The other metrics exist only once the node has started.
+        Collector readinessGauge = () -> GaugeSnapshot.builder()
+                .name(NodeMetrics.PREFIX + "ready")
+                .help("1 if the readiness endpoint answers 200")
+                .dataPoint(GaugeDataPointSnapshot.builder()
+                        .value(readinessSource.get().ready() ? 1 : 0)
+                        .build())
+                .build();
+        registry.register(readinessGauge);
         server.createContext("/metrics", new MetricsHandler(registry));
         server.createContext("/health/live", exchange -> sendText(exchange, HTTP_OK, "live"));
         server.createContext(Readiness.PATH, exchange -> {
@@ -67,8 +79,13 @@ public final class MonitoringServer implements AutoCloseable {
         try (exchange) {
             byte[] body = (text + "\n").getBytes(UTF_8);
             exchange.getResponseHeaders().set("Content-Type", "text/plain; charset=utf-8");
-            exchange.sendResponseHeaders(status, body.length);
-            exchange.getResponseBody().write(body);
+            if (exchange.getRequestMethod().equals("HEAD")) {
+                exchange.getResponseHeaders().set("Content-Length", Integer.toString(body.length));
+                exchange.sendResponseHeaders(status, /* responseLength= */ -1);
+            } else {
+                exchange.sendResponseHeaders(status, body.length);
+                exchange.getResponseBody().write(body);
+            }
         }
     }
 }
