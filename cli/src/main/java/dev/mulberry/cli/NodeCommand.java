@@ -1,6 +1,7 @@
 package dev.mulberry.cli;
 
 import dev.mulberry.server.JavaCommand;
+import dev.mulberry.server.JvmOptionCheck;
 import dev.mulberry.server.ServerProcess;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.NodeConfiguration;
@@ -37,12 +38,13 @@ final class NodeCommand implements Callable<Integer> {
     private final NodeSelection selection = new NodeSelection();
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         ClusterConfiguration cluster;
         NodeConfiguration node;
         try {
             cluster = selection.readCluster();
             node = selection.getNode(cluster);
+            JvmOptionCheck.verifyOptions(node.resources());
         } catch (IllegalArgumentException e) {
             spec.commandLine().getErr().println("mulberry: " + e.getMessage());
             return ServerProcess.CONFIGURATION_EXIT_STATUS;
