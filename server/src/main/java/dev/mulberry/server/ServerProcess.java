@@ -10,6 +10,7 @@ import dev.mulberry.node.replica.ReplicaHost;
 import dev.mulberry.node.replica.ReplicaStatus;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.server.config.BindAddresses;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.ConfigurationException;
 import dev.mulberry.server.config.CpuAssignment;
@@ -163,6 +164,7 @@ public final class ServerProcess {
                     .start(Posix.withBackgroundPriority(() -> warmUp(startedServer, timeSource)));
             NodeServer server = startServer(
                     continuity,
+                    ntpClient,
                     new ServerEnvironment(
                             timeSource, ntpClient.getSamples(), handshakes, watcher, ServerProcess::exitOnFailure));
             startedServer.complete(server);
@@ -187,7 +189,7 @@ public final class ServerProcess {
         }
     }
 
-    private NodeServer startServer(ContinuityRecord continuity, ServerEnvironment environment)
+    private NodeServer startServer(ContinuityRecord continuity, NtpClient ntpClient, ServerEnvironment environment)
             throws IOException, InterruptedException {
         FileSystem fileSystem = new LocalFileSystem(configuration.dataDirectory());
         // The previous process may have used io_uring even if this one does not.
@@ -205,7 +207,11 @@ public final class ServerProcess {
         if (configuration.resources().logIoUring()) {
             server.useIoUring(configuration.dataDirectory()::resolve);
         }
-        String bindHost = configuration.addresses().bindHost();
+        String bindHost = new BindAddresses(cluster)
+                .selectBindHost(configuration.addresses().bindHost());
+        LOGGER.info(
+                "binding the client port to {}, and the peer port to the same interface",
+                new InetSocketAddress(bindHost, configuration.addresses().clientPort()));
         server.listenForPeers(
                 new InetSocketAddress(bindHost, configuration.addresses().peerPort()));
         server.listenForClients(
@@ -214,6 +220,7 @@ public final class ServerProcess {
         server.getNode().getContext().setWarmingUp(!bootstrapped);
         CertificateExpiry expiry = new CertificateExpiry(server.getTls().certificateExpiry());
         server.getNode().addProblemSource(() -> expiry.listProblems(getWallTime(environment.timeSource())));
+        server.getNode().addProblemSource(ntpClient::listProblems);
         server.startThreads();
         return server;
     }

@@ -53,6 +53,7 @@ final class ConfigurationReader {
         Topology topology = readTopology(cluster, nodes);
         List<InetSocketAddress> ntpServers = cluster.getStrings("ntp_servers").stream()
                 .map(text -> cluster.convertValue("ntp_servers", () -> parseAddress(text, NTP_PORT)))
+                .distinct()
                 .toList();
         cluster.rejectUnknownKeys();
         return new ClusterConfiguration(file, topology, ntpServers, List.copyOf(nodes));

@@ -5,6 +5,7 @@ import static dev.mulberry.server.deployment.Finding.formatMillis;
 import static dev.mulberry.server.deployment.Finding.warnUnless;
 
 import dev.mulberry.clock.TimeSource;
+import dev.mulberry.server.config.BindAddresses;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.ConfigurationException;
 import dev.mulberry.server.config.NodeConfiguration;
@@ -36,6 +37,7 @@ public final class HostChecks {
     private static final Duration MAX_SYNC_P99 = Duration.ofMillis(2);
     private static final Duration MIN_CERTIFICATE_LIFETIME = Duration.ofDays(90);
     private static final Duration NETWORK_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration NTP_TIMEOUT = Duration.ofSeconds(10);
     private static final int MIN_CONNECTION_COUNT = 10_000;
     private static final List<Path> CONTAINER_MARKERS = List.of(Path.of("/.dockerenv"), Path.of("/run/.containerenv"));
 
@@ -58,6 +60,7 @@ public final class HostChecks {
         checks.checkClock();
         checks.checkProcessResources();
         checks.checkTcpSettings();
+        checks.checkBindAddresses();
         checks.checkPeers();
         return checks.findings;
     }
@@ -157,7 +160,9 @@ public final class HostChecks {
         }
         TimeSource timeSource = new SystemTimeSource();
         try (NtpClient client = new NtpClient(cluster.ntpServers(), timeSource)) {
-            Thread.sleep(NETWORK_TIMEOUT);
+            client.waitForFirstPolls(NTP_TIMEOUT);
+            client.listProblems()
+                    .forEach(problem -> findings.add(new Finding(Finding.Severity.WARNING, "NTP", problem)));
             findings.addAll(NtpChecks.checkSamples(client.getSamples(), timeSource));
         }
     }
@@ -192,6 +197,29 @@ public final class HostChecks {
                     "net.ipv4.tcp_slow_start_after_idle is " + value,
                     "set it to 0, or the first confirmations of a burst wait for extra round trips"));
         }
+    }
+
+    private void checkBindAddresses() {
+        BindAddresses addresses = new BindAddresses(cluster);
+        String bindHost = node.addresses().bindHost();
+        String selectedHost = addresses.selectBindHost(bindHost);
+        addresses
+                .findLoopbackMapping(bindHost)
+                .ifPresent(address -> findings.add(warnUnless(
+                        !selectedHost.equals(bindHost),
+                        "bind_host",
+                        bindHost + " resolves to " + address.getHostAddress() + " here, and the node listens on "
+                                + selectedHost,
+                        "set bind_host to a network address if other hosts connect")));
+        String metricsHost = node.addresses().metricsHost();
+        addresses
+                .findLoopbackMapping(metricsHost)
+                .ifPresent(address -> findings.add(warnUnless(
+                        false,
+                        "metrics_host",
+                        metricsHost + " resolves to " + address.getHostAddress()
+                                + " here, so other hosts cannot read the metrics",
+                        "set metrics_host to an IP address")));
     }
 
     private void checkPeers() {

@@ -2,22 +2,30 @@ package dev.mulberry.server.ntp;
 
 import dev.mulberry.clock.NtpSamples;
 import dev.mulberry.clock.TimeSource;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** Polls each configured NTP server on a virtual thread of its own. With no servers it starts and sends nothing. */
 public final class NtpClient implements AutoCloseable {
     private final NtpSamples samples;
+    private final List<NtpPoller> pollers;
+    private final CountDownLatch firstPolls;
     private final List<Thread> threads;
 
     /** Starts polling {@code servers}, which may be unresolved: their names are resolved again for every request. */
     public NtpClient(List<InetSocketAddress> servers, TimeSource timeSource) {
         samples = new NtpSamples(servers.size());
-        threads = IntStream.range(0, servers.size())
-                .mapToObj(index -> new NtpPoller(servers.get(index), timeSource, samples, index))
+        firstPolls = new CountDownLatch(servers.size());
+        NtpAddresses addresses = new NtpAddresses(servers, samples, InetAddress::getAllByName);
+        pollers = IntStream.range(0, servers.size())
+                .mapToObj(index -> new NtpPoller(addresses, timeSource, samples, index))
+                .toList();
+        threads = pollers.stream()
                 .map(poller -> Thread.ofVirtual().name("ntp-client").start(() -> pollUntilStopped(poller)))
                 .toList();
     }
@@ -26,15 +34,28 @@ public final class NtpClient implements AutoCloseable {
         return samples;
     }
 
+    /** Describes each server that has denied access. */
+    public List<String> listProblems() {
+        return pollers.stream().flatMap(poller -> poller.findProblem().stream()).toList();
+    }
+
+    /** Returns once each server has been polled, or after {@code timeout}. */
+    public void waitForFirstPolls(Duration timeout) throws InterruptedException {
+        var _ = firstPolls.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
     @Override
     public void close() {
         threads.forEach(Thread::interrupt);
     }
 
-    private static void pollUntilStopped(NtpPoller poller) {
+    private void pollUntilStopped(NtpPoller poller) {
         try {
-            for (Optional<Duration> delay = poller.pollServer(); delay.isPresent(); delay = poller.pollServer()) {
-                Thread.sleep(delay.get());
+            Duration delay = poller.pollServer();
+            firstPolls.countDown();
+            while (true) {
+                Thread.sleep(delay);
+                delay = poller.pollServer();
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();

@@ -5,19 +5,22 @@ import dev.mulberry.clock.SntpCodec;
 import dev.mulberry.clock.TimeEstimate;
 import dev.mulberry.clock.TimeSource;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Makes blocking SNTP exchanges with one server and decides when the next is due. Confined to one thread. */
+/** Makes blocking SNTP exchanges with one server and decides when the next is due. One thread polls. */
 final class NtpPoller {
     private static final Logger LOG = LoggerFactory.getLogger(NtpPoller.class);
 
@@ -34,7 +37,7 @@ final class NtpPoller {
 
     private static final int REPLY_TIMEOUT_MILLIS = 1000;
 
-    private final InetSocketAddress server;
+    private final NtpAddresses addresses;
     private final TimeSource timeSource;
     private final NtpSamples samples;
     private final int serverIndex;
@@ -42,19 +45,71 @@ final class NtpPoller {
     private Duration pollInterval = POLL_INTERVAL;
     private Duration retryInterval = POLL_INTERVAL;
     private int sampleCountAtInterval;
+    private @Nullable InetSocketAddress preferredAddress;
+    private volatile boolean isDenied;
 
-    NtpPoller(InetSocketAddress server, TimeSource timeSource, NtpSamples samples, int serverIndex) {
-        this.server = server;
+    NtpPoller(NtpAddresses addresses, TimeSource timeSource, NtpSamples samples, int serverIndex) {
+        this.addresses = addresses;
         this.timeSource = timeSource;
         this.samples = samples;
         this.serverIndex = serverIndex;
     }
 
-    /** Makes one exchange and returns the delay before the next, or nothing if the server has denied access. */
-    Optional<Duration> pollServer() {
+    /** Tries the server's addresses until one answers, and returns the delay before the next poll. */
+    Duration pollServer() {
+        boolean hasReply = false;
+        for (InetSocketAddress address : resolveAddresses()) {
+            try {
+                boolean isUsable = queryAddress(address);
+                hasReply = true;
+                if (isUsable) {
+                    preferredAddress = address;
+                    isDenied = false;
+                    retryInterval = POLL_INTERVAL;
+                    return pollInterval;
+                }
+            } catch (IOException | UncheckedIOException exception) {
+                LOG.warn("NTP server {} did not answer: {}", address, exception.toString());
+            }
+        }
+        isDenied = addresses.hasDenial(serverIndex);
+        if (hasReply) {
+            retryInterval = POLL_INTERVAL;
+            return pollInterval;
+        }
+        Duration delay = Collections.max(List.of(pollInterval, retryInterval));
+        retryInterval = doubleInterval(retryInterval, MAX_RETRY_INTERVAL);
+        return delay;
+    }
+
+    /** Describes a denial, unless another address of the server answers. Thread-safe. */
+    Optional<String> findProblem() {
+        return isDenied
+                ? Optional.of(
+                        "NTP server " + addresses.formatServer(serverIndex)
+                                + " denied access and is no longer polled. Allow this host there, or change ntp_servers, and then restart the node.")
+                : Optional.empty();
+    }
+
+    /** Returns the address that answered last first, so that successive samples come from one clock. */
+    private List<InetSocketAddress> resolveAddresses() {
+        try {
+            List<InetSocketAddress> candidates = new ArrayList<>(addresses.resolveServer(serverIndex));
+            if (preferredAddress != null && candidates.remove(preferredAddress)) {
+                candidates.addFirst(preferredAddress);
+            }
+            return candidates;
+        } catch (UnknownHostException exception) {
+            LOG.warn("Cannot resolve NTP server {}: {}", addresses.formatServer(serverIndex), exception.toString());
+            return List.of();
+        }
+    }
+
+    /** Makes one exchange, and returns whether the reply was a sample or a rate limit. */
+    private boolean queryAddress(InetSocketAddress address) throws IOException {
         // A new connected socket has a new source port and receives from the server's address only.
         try (DatagramSocket socket = new DatagramSocket()) {
-            socket.connect(new InetSocketAddress(InetAddress.getByName(server.getHostString()), server.getPort()));
+            socket.connect(address);
             socket.setSoTimeout(REPLY_TIMEOUT_MILLIS);
             long nonce = random.nextLong();
             DatagramPacket packet = new DatagramPacket(SntpCodec.encodeRequest(nonce), SntpCodec.PACKET_BYTES);
@@ -62,14 +117,11 @@ final class NtpPoller {
             socket.send(packet);
             socket.receive(packet);
             long receivedNanos = timeSource.getRawMonotonicNanos();
-            retryInterval = POLL_INTERVAL;
             return handleReply(
-                    SntpCodec.decodeReply(packet.getData(), packet.getLength(), nonce), sentNanos, receivedNanos);
-        } catch (IOException exception) {
-            LOG.warn("NTP server {} did not answer: {}", server, exception.toString());
-            Duration delay = Collections.max(List.of(pollInterval, retryInterval));
-            retryInterval = doubleInterval(retryInterval, MAX_RETRY_INTERVAL);
-            return Optional.of(delay);
+                    address,
+                    SntpCodec.decodeReply(packet.getData(), packet.getLength(), nonce),
+                    sentNanos,
+                    receivedNanos);
         }
     }
 
@@ -77,13 +129,15 @@ final class NtpPoller {
         return Collections.min(List.of(interval.multipliedBy(2), maxInterval));
     }
 
-    private Optional<Duration> handleReply(SntpCodec.Reply reply, long sentNanos, long receivedNanos) {
+    private boolean handleReply(InetSocketAddress server, SntpCodec.Reply reply, long sentNanos, long receivedNanos) {
         switch (reply) {
             case SntpCodec.ServerTime time ->
                 recordSample(
                         TimeEstimate.ofRoundTrip(sentNanos, receivedNanos, time.timeNanos(), time.uncertaintyNanos()));
-            case SntpCodec.Invalid invalid ->
+            case SntpCodec.Invalid invalid -> {
                 LOG.warn("Ignored a reply from NTP server {}: {}", server, invalid.reason());
+                return false;
+            }
             case SntpCodec.RateExceeded() -> {
                 setPollInterval(doubleInterval(pollInterval, MAX_POLL_INTERVAL));
                 LOG.info(
@@ -92,11 +146,12 @@ final class NtpPoller {
                         pollInterval.toSeconds());
             }
             case SntpCodec.AccessDenied() -> {
-                LOG.error("NTP server {} denied access and will not be polled again", server);
-                return Optional.empty();
+                LOG.error("NTP server {} denied access and will not be polled until the node restarts", server);
+                addresses.recordDenial(server);
+                return false;
             }
         }
-        return Optional.of(pollInterval);
+        return true;
     }
 
     private void recordSample(TimeEstimate sample) {

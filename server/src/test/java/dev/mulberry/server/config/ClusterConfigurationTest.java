@@ -47,6 +47,13 @@ class ClusterConfigurationTest {
     }
 
     @Test
+    void readsARepeatedNtpServerOnce() throws IOException {
+        ClusterConfiguration cluster = readText(ONE_SITE + "[cluster]\nntp_servers = ['time', 'TIME', 'time:123']");
+
+        assertThat(cluster.ntpServers()).hasSize(1);
+    }
+
+    @Test
     void appliesTuningSettingsOnlyToTheNodeThatHasThem() throws IOException {
         ClusterConfiguration cluster = readText(ONE_SITE + """
                 batch_interval_micros = 450
