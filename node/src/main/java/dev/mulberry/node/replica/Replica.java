@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
@@ -37,6 +38,9 @@ public final class Replica implements ApplyScheduler.Backlog {
 
     /** With this many times that backlog, the loop takes a follower back from a background thread that gets no CPU time. */
     private static final int TAKEOVER_FACTOR = 16;
+
+    /** A burst of imports fills the history backlog of every replica for a moment, and a handover would only delay it. */
+    private static final long HISTORY_BACKLOG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
 
@@ -63,6 +67,7 @@ public final class Replica implements ApplyScheduler.Backlog {
 
     private boolean raftServing;
     private boolean fitToLead = true;
+    private long historyBacklogDeadlineNanos = Loop.NO_DEADLINE;
 
     private long appliedBytes;
 
@@ -296,7 +301,11 @@ public final class Replica implements ApplyScheduler.Backlog {
             snapshotFile.deleteIfUnreadable();
         }
         raftGroup.setDegraded(node.isMissingSiteLinks());
-        boolean fit = nodeHealthy && history.isIntact() && !getHistory().isBacklogged();
+        long nowNanos = host.getNowNanos();
+        historyBacklogDeadlineNanos = getHistory().isBacklogged()
+                ? Math.min(historyBacklogDeadlineNanos, nowNanos + HISTORY_BACKLOG_TIMEOUT_NANOS)
+                : Loop.NO_DEADLINE;
+        boolean fit = nodeHealthy && history.isIntact() && nowNanos < historyBacklogDeadlineNanos;
         if (fit != fitToLead) {
             fitToLead = fit;
             raftGroup.setPreferNotToLead(!fit);
