@@ -61,7 +61,6 @@ public final class Node {
     private final PeerAdmission admission;
     private final ReplicaStorage storage;
     private final ControlLoop controlLoop;
-    private final RulesNegotiator rulesNegotiator;
     private final WriteAheadLog writeAheadLog;
 
     public Node(NodeConfig config, FileSystem fileSystem, ContinuityRecord continuity, NodeRuntime runtime)
@@ -88,8 +87,7 @@ public final class Node {
         DiskSpaceMonitor diskSpace = new DiskSpaceMonitor(context, controlContext, fileSystem);
         controlLoop.addService(diskSpace);
         controlLoop.addService(new PlacementService(context, controlContext, controlLoop, statuses));
-        rulesNegotiator = new RulesNegotiator(context, controlContext, controlLoop, fileSystem);
-        controlLoop.addService(rulesNegotiator);
+        controlLoop.addService(new RulesNegotiator(context, controlContext, controlLoop, fileSystem));
         controlLoop.addService(new SiteRollbackCheck(context, controlContext, controlLoop, statuses));
         controlLoop.addStatusSection(SiteLinkTable.STATUS_SECTION, siteLinks::getStatuses);
         controlLoop.addProblemSource(identityGuard::listProblems);
@@ -189,7 +187,7 @@ public final class Node {
                 && context.getReferenceData().isLoaded()
                 && !context.getReferenceData().isOwnInstallationRetired()
                 && !context.isSiteReplaced()
-                && !rulesNegotiator.isBootstrapUndecided()
+                && !context.isBootstrapUndecided()
                 && context.getClockGuard().hasReference()
                 && replicas.stream()
                         .filter(ReplicaStatus::member)

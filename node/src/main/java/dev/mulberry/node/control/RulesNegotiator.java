@@ -47,7 +47,6 @@ public final class RulesNegotiator implements PeriodicService {
     private final FileSystem fileSystem;
     private final Set<Integer> answeredNodeIds = new HashSet<>();
 
-    private volatile boolean bootstrapUndecided;
     private long nextSurveyNanos;
     private int storedVersion;
 
@@ -61,22 +60,17 @@ public final class RulesNegotiator implements PeriodicService {
         int recordedVersion = RulesVersionFile.loadVersion(fileSystem);
         node.raiseSiteRulesVersion(recordedVersion);
         storedVersion = node.getSiteRulesVersion();
-        bootstrapUndecided = recordedVersion == RulesVersionFile.BOOTSTRAPPED;
+        node.setBootstrapUndecided(recordedVersion == RulesVersionFile.BOOTSTRAPPED);
         control.registerCommand(
                 INITIAL_VERSION_COMMAND,
                 Scope.NODE,
                 _ -> CompletableFuture.completedFuture(
-                        bootstrapUndecided ? MAX_RULES_VERSION : node.getSiteRulesVersion()));
+                        node.isBootstrapUndecided() ? MAX_RULES_VERSION : node.getSiteRulesVersion()));
         control.registerCommand(VERSION_COMMAND, Scope.NODE, _ -> CompletableFuture.completedFuture(MAX_RULES_VERSION));
         control.registerCommand(
                 ACTIVE_VERSION_COMMAND, Scope.NODE, _ -> CompletableFuture.completedFuture(node.getSiteRulesVersion()));
         control.addStatusSection("rules_version", node::getSiteRulesVersion);
         control.addStatusSection("max_rules_version", () -> MAX_RULES_VERSION);
-    }
-
-    /** Returns whether this node was bootstrapped, and does not know yet whether its cluster is new. Thread-safe. */
-    public boolean isBootstrapUndecided() {
-        return bootstrapUndecided;
     }
 
     @Override
@@ -98,7 +92,7 @@ public final class RulesNegotiator implements PeriodicService {
                 .filter(nodeId -> !ProvisionalRetirements.isRetirementDecided(
                         node.getReferenceData(), node.getSite(), NodeId.getSite(nodeId)))
                 .toList();
-        if (bootstrapUndecided) {
+        if (node.isBootstrapUndecided()) {
             surveyBootstraps(nodeIds);
         }
         var _ = control.callNodes(nodeIds, SURVEY_INTERVAL, VERSION_COMMAND)
@@ -121,13 +115,13 @@ public final class RulesNegotiator implements PeriodicService {
                             if (failure == null && Integer.parseInt(version) >= MAX_RULES_VERSION) {
                                 newNodeIds.add(nodeId);
                             } else if (hasAnswered(failure)) {
-                                bootstrapUndecided = false;
+                                node.setBootstrapUndecided(false);
                             }
                         }))
                 .toArray(CompletableFuture<?>[]::new);
         int[] controlVoters = node.getTopology().getInitialVoters(node.getSite(), Topology.CONTROL_GROUP);
         var _ = CompletableFuture.allOf(calls).whenComplete((_, _) -> {
-            if (bootstrapUndecided && Arrays.stream(controlVoters).allMatch(newNodeIds::contains)) {
+            if (node.isBootstrapUndecided() && Arrays.stream(controlVoters).allMatch(newNodeIds::contains)) {
                 raiseVersion(MAX_RULES_VERSION);
             }
         });
@@ -159,7 +153,7 @@ public final class RulesNegotiator implements PeriodicService {
         if (rulesVersion > storedVersion && rulesVersion <= MAX_RULES_VERSION) {
             storedVersion = rulesVersion;
             node.raiseSiteRulesVersion(rulesVersion);
-            bootstrapUndecided = false;
+            node.setBootstrapUndecided(false);
             loop.getBackgroundExecutor()
                     .execute(() -> RulesVersionFile.writeVersion(fileSystem, rulesVersion), () -> {});
         }

@@ -33,6 +33,7 @@ public final class NodeContext {
     private volatile boolean siteReplaced;
     private volatile int siteRulesVersion = EntryWriter.MIN_RULES_VERSION;
     private volatile boolean rulesVersionReported;
+    private volatile boolean bootstrapUndecided;
     private volatile SecretHash operatorSecretHash;
     private volatile boolean diskNearlyFull;
     private volatile boolean importPaused;
@@ -107,9 +108,19 @@ public final class NodeContext {
         return siteRulesVersion;
     }
 
-    /** Returns false while the other sites may be under newer rules than {@link #getSiteRulesVersion} says. */
+    /** Returns false while a new cluster or a replacement site may need newer rules than {@link #getSiteRulesVersion}. */
     public boolean isRulesVersionKnown() {
-        return rulesVersionReported || siteRulesVersion == EntryWriter.MAX_RULES_VERSION;
+        return siteRulesVersion == EntryWriter.MAX_RULES_VERSION
+                || (siteIncarnation == 0 ? !bootstrapUndecided : rulesVersionReported);
+    }
+
+    /** Returns whether this node was bootstrapped, and does not know yet whether its cluster is new. */
+    public boolean isBootstrapUndecided() {
+        return bootstrapUndecided;
+    }
+
+    public void setBootstrapUndecided(boolean bootstrapUndecided) {
+        this.bootstrapUndecided = bootstrapUndecided;
     }
 
     /** Records that another site has stated its rules version, or is of a release that cannot. */

@@ -90,7 +90,7 @@ final class EntryProposer {
 
     void addCommand(DirectBuffer command, int offset, int length) {
         if (entry.hasCommands() && entry.getLength() + length > Math.min(MAX_ENTRY_BYTES, maxLoggedBytes)) {
-            if (heldEntries.isEmpty() && hasLogCapacity()) {
+            if (heldEntries.isEmpty() && canPropose()) {
                 proposeEntry(entry);
             } else {
                 heldEntries.add(entry);
@@ -120,7 +120,7 @@ final class EntryProposer {
      * A new rules version is logged at once too, because a later leader may be unable to ask every node for it.
      */
     void proposeEntries(long engineDeadlineNanos, long nowNanos) {
-        while (!heldEntries.isEmpty() && hasLogCapacity()) {
+        while (!heldEntries.isEmpty() && canPropose()) {
             proposeEntry(heldEntries.remove());
         }
         if (getDeadlineNanos(engineDeadlineNanos, nowNanos) <= nowNanos) {
@@ -131,6 +131,9 @@ final class EntryProposer {
 
     /** Returns the monotonic time at which {@link #proposeEntries} has work. */
     long getDeadlineNanos(long engineDeadlineNanos, long nowNanos) {
+        if (isAwaitingRulesVersion()) {
+            return nowNanos + STAMPING_RETRY_NANOS;
+        }
         if (!hasLogCapacity()) {
             return Loop.NO_DEADLINE;
         }
@@ -179,6 +182,15 @@ final class EntryProposer {
 
     long getUnappliedBytes() {
         return unappliedBytes;
+    }
+
+    private boolean canPropose() {
+        return !isAwaitingRulesVersion() && hasLogCapacity();
+    }
+
+    /** A shard without entries has no rules version to continue from, and the node's default may be too old. */
+    private boolean isAwaitingRulesVersion() {
+        return proposedRulesVersion == 0 && !node.isRulesVersionKnown();
     }
 
     private boolean hasLogCapacity() {
