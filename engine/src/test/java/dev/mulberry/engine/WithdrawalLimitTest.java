@@ -10,6 +10,7 @@ import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.TimeInForce;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -66,6 +67,24 @@ class WithdrawalLimitTest {
         }
 
         assertThat(site.refusals).isEmpty();
+    }
+
+    @Test
+    void laterMassCancelsDoNotCancelAnEvictedTargetAgain() {
+        TestVenue smallVenue = new TestVenue(site -> new EngineSettings(site, 3, 8, 8, 0, MAX_LIVE_ROWS));
+        TestSite site = smallVenue.getSite(0);
+        LongStream.rangeClosed(1, 20).forEach(requestId -> site.buyLocally(requestId, 1));
+
+        for (long massCancelId = MASS_CANCEL_ID; massCancelId < MASS_CANCEL_ID + 10; massCancelId++) {
+            site.commit(site.commands.writeWithdrawal(TRADER, massCancelId, INSTRUMENT, 1, /* atAllSites= */ true));
+            smallVenue.advance(1000);
+            site.restartFromSnapshot();
+        }
+        site.buy(1, TimeInForce.DAY, 1);
+
+        assertThat(site.findEvents(EventType.CANCEL_PENDING)).hasSize(1);
+        assertThat(site.findEvents(EventType.CANCELLED)).hasSize(1);
+        assertThat(site.refusals).containsExactly(Reason.OUTCOME_UNKNOWN);
     }
 
     /** The table of eight requests cannot keep the tombstones, and an unstamped entry logs no pending cancel. */

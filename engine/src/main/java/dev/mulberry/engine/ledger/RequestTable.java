@@ -66,6 +66,9 @@ public final class RequestTable {
     /** A tombstone that has yet to be sent to the other sites. No request has this value, because event indexes start at 1. */
     private static final long UNSENT_TOMBSTONE = 1;
 
+    /** An evicted request for which a withdrawal has been sent to the other sites. */
+    private static final long EVICTED_AND_WITHDRAWN = 2;
+
     /** In place of a request id, marks an entry whose value is the id of the latest mass cancel of its account and instrument. */
     private static final long MASS_CANCEL_KEY = 0;
 
@@ -149,6 +152,9 @@ public final class RequestTable {
         long value = findValue(accountId, requestId, instrumentId);
         if (value == RecentTable.ABSENT) {
             return mayBeEvicted(accountId, requestId) ? Status.EVICTED : Status.NEW;
+        }
+        if (value == EVICTED_AND_WITHDRAWN) {
+            return Status.EVICTED;
         }
         if (value == TOMBSTONE || value == UNSENT_TOMBSTONE) {
             return mayHaveRunAtPredecessor(accountId, requestId) ? Status.EVICTED : Status.CANCELLED;
@@ -277,6 +283,15 @@ public final class RequestTable {
         if (hasUnsentTombstone(accountId, requestId, instrumentId)) {
             appendEntry(accountId, requestId, instrumentId, TOMBSTONE);
         }
+    }
+
+    /** Records that the withdrawal of an evicted request, which can have no tombstone, has been sent to the other sites. */
+    public void markEvictedRequestWithdrawn(int accountId, long requestId, int instrumentId) {
+        appendEntry(accountId, requestId, instrumentId, EVICTED_AND_WITHDRAWN);
+    }
+
+    public boolean isEvictedRequestWithdrawn(int accountId, long requestId, int instrumentId) {
+        return findValue(accountId, requestId, instrumentId) == EVICTED_AND_WITHDRAWN;
     }
 
     /** A replacement site can import a tombstone before its predecessor's events of the target. */

@@ -38,6 +38,9 @@ public final class RequestIntake {
     /** Under earlier rules, a shard that may not stamp queues a withdrawal again for each mass cancel that names it. */
     private static final int SINGLE_DEFERRAL_RULES_VERSION = 6;
 
+    /** Under earlier rules, each mass cancel that names an evicted request cancels it at all sites again. */
+    private static final int SINGLE_WITHDRAWAL_RULES_VERSION = 6;
+
     /** Earlier rules ignore the timeout and the price protection of a repeat. */
     private static final int FULL_HASH_RULES_VERSION = 5;
 
@@ -266,7 +269,9 @@ public final class RequestIntake {
         int pendingRow = state.pending().findFirst(request.accountId, request.targetRequestId, request.instrumentId);
         boolean isWithdrawn =
                 (hasReserve && pendingRow != NO_ROW && state.pending().isTombstone(pendingRow))
-                        || lifecycle.getDeferredCancels().containsWithdrawal(request);
+                        || lifecycle.getDeferredCancels().containsWithdrawal(request)
+                        || requests.isEvictedRequestWithdrawn(
+                                request.accountId, request.targetRequestId, request.instrumentId);
         boolean mayBeElsewhere = atAllSites
                 && !isWithdrawn
                 && (status == RequestTable.Status.NEW
@@ -286,6 +291,11 @@ public final class RequestIntake {
             return;
         }
         requests.markTombstoneSent(request.accountId, request.targetRequestId, request.instrumentId);
+        if (mayBeElsewhere
+                && status == RequestTable.Status.EVICTED
+                && state.controls().getRulesVersion() >= SINGLE_WITHDRAWAL_RULES_VERSION) {
+            requests.markEvictedRequestWithdrawn(request.accountId, request.targetRequestId, request.instrumentId);
+        }
         if (log.canAppend()) {
             lifecycle.getCancels().startCancel(request);
         } else {

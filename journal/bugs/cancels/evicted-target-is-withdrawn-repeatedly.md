@@ -1,0 +1,20 @@
+# Each mass cancel cancelled an evicted request at all sites again
+
+**Found.** Simulator seed 9,000,903 missed the 20 s progress limit: a follower could not copy a history that kept growing. No client
+had sent anything new for 20 s.
+
+**Cause.** After a long outage, clients resent hundreds of mass cancels, and each copy named the same unanswered requests. A tombstone
+makes the second name free. But a request that the shard has evicted gets no tombstone, since it may have run. So as soon as one
+cancel of it was final, the next name began another: `CANCEL_PENDING`, `TARGET_CHECKED` and `CANCELLED`, up to 105 times for one target.
+Every answer was right. A real shard evicts a request after 20 s and 8,192 later ones.
+
+**Fix.** The request table records that the withdrawal of an evicted request was sent. The request still counts as evicted. One final
+cancel suffices, as it does for a tombstone, because no site runs the target afterwards.
+
+With the change applied from the seed's heal, the `CANCEL_PENDING` events of the next 21 s fell from 17,591 to 858.
+
+**Still open.** The seed then misses the limit in another way. The names are still sent, once for each pair of a mass cancel and a
+request, and the simulator's window of 32 commands takes them slowly: about 30 mass cancels a second for one account, still at the limit. Sending a name
+once per connection would need the refusal of a withdrawal to fail every later mass cancel too. That was not tried.
+
+**Test.** `WithdrawalLimitTest.laterMassCancelsDoNotCancelAnEvictedTargetAgain`.
