@@ -14,7 +14,8 @@ cancel suffices, as it does for a tombstone, because no site runs the target aft
 With the change applied from the seed's heal, the `CANCEL_PENDING` events of the next 21 s fell from 17,591 to 858.
 
 **Still open.** The seed then misses the limit in another way. The names are still sent, once for each pair of a mass cancel and a
-request, and the simulator's window of 32 commands takes them slowly: about 30 mass cancels a second for one account, still at the limit. Sending a name
-once per connection would need the refusal of a withdrawal to fail every later mass cancel too. That was not tried.
+request, and again on each new connection. One gateway had queued 67,000 commands of one account. The simulator's window of 32
+commands drained them at about 3,000 a second, and meanwhile the account's resent order was refused as `OVERLOADED` 248 times. A real window
+has 4,096 commands. Sending a name once per connection would need a refused withdrawal to fail every later mass cancel too. That was not tried.
 
 **Test.** `WithdrawalLimitTest.laterMassCancelsDoNotCancelAnEvictedTargetAgain`.
