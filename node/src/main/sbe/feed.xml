@@ -34,6 +34,7 @@
     <field name="subscriptionId" id="1" type="int64" description="Rises by 1 from a random value per process"/>
     <field name="sequence" id="2" type="int64"/>
     <field name="term" id="3" type="int64"/>
+    <field name="firstUnansweredNumber" id="4" type="int64" description="The gateway has the outcome of every lower command number"/>
   </sbe:message>
 
   <!-- RequestBatch item: an engine command to propose. -->
@@ -112,6 +113,7 @@
     <field name="commandNumber" id="1" type="int64"/>
     <field name="reason" id="2" type="reason"/>
     <field name="accountAtLimit" id="3" type="uint8" description="1 if the account holds its share of the engines' rows"/>
+    <field name="idMayBeEvicted" id="4" type="uint8" description="1 if REQUEST_ID_REUSED for a mass cancel does not prove a collision"/>
   </sbe:message>
 
   <!-- FeedBatch item: the command repeats a request whose first event is at firstPosition of this site's log. -->

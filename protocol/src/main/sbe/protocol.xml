@@ -47,7 +47,7 @@
       <validValue name="NOT_CHECKED" description="RequestIdQuery tells whether the shard has logged the id">0</validValue>
       <validValue name="NONE" description="The id exceeds all ids of the account in the shard's events">1</validValue>
       <validValue name="UNKNOWN" description="The gateway lacks the shard's recent events, and a query would wait too">2</validValue>
-      <validValue name="INVALID" description="The arguments are invalid under any rules, so no copy can have run">3</validValue>
+      <validValue name="INVALID" description="The arguments are invalid under any rules, or another sender has the mass cancel id, so no copy can have run">3</validValue>
     </enum>
     <enum name="AccountRole" encodingType="uint8">
       <validValue name="TRADER" description="Places orders">0</validValue>
@@ -190,7 +190,7 @@
   <!--
     Client: starts the report stream; required once before any trading request. For each listed shard the
     stream resumes after the cursor; for every other shard it starts at the present or, if its leader does not answer
-    within 1 s of startTimestamp, with the first event after that time. A cursor that is ahead of
+    within 1 s of startTimestamp, with the events that this site logged or imported after that time. A cursor that is ahead of
     this site blocks nothing: it only suppresses the reports up to it.
   -->
   <sbe:message name="SubscribeReports" id="5">

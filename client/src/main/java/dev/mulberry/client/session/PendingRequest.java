@@ -88,13 +88,6 @@ final class PendingRequest {
         return senderTag != Protocol.NO_SENDER_TAG;
     }
 
-    /** Returns whether {@code REQUEST_ID_REUSED} for the latest copy shows that another sender has taken the id. */
-    boolean isUniqueToSender() {
-        return massCancelCopies == null
-                ? isAwaitingFirstReport()
-                : idSource == IdSource.GENERATED && !massCancelCopies.wasSentAsFirstCopy();
-    }
-
     /** Returns whether the application or the session may have sent an earlier copy that can run. */
     boolean mayBeResend() {
         return mayHaveRun || idSource == IdSource.RESENT;

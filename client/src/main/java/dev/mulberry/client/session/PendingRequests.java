@@ -291,7 +291,8 @@ final class PendingRequests {
         }
         pending.copyState = CopyState.UNSENT;
         boolean isIdReused = reason == Reason.REQUEST_ID_REUSED;
-        if (RefusalReporter.appliesToEveryCopy(reason, earlierCopy) || (isIdReused && pending.isUniqueToSender())) {
+        if (RefusalReporter.appliesToEveryCopy(reason, earlierCopy)
+                || (isIdReused && pending.isAwaitingFirstReport())) {
             pending.mayHaveRun = false;
         }
         pending.mayHaveRun |= reason == Reason.OUTCOME_UNKNOWN || reason == Reason.HISTORY_EXPIRED;

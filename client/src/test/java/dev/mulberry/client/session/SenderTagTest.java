@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.model.Amend;
 import dev.mulberry.client.model.MassCancel;
+import dev.mulberry.protocol.EarlierCopy;
 import dev.mulberry.protocol.ExecutionReportEncoder;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
@@ -132,9 +133,18 @@ class SenderTagTest extends SessionFixture {
     void aGeneratedMassCancelIdOfAnotherProcessIsADefiniteRejectionAfterAFailover() {
         sendRequest(MassCancel.ofAllInstruments(1));
         killActiveNode();
-        site.getActive().sendRejection(1, Reason.REQUEST_ID_REUSED);
+        site.getActive().sendRejection(1, Reason.REQUEST_ID_REUSED, EarlierCopy.INVALID);
 
         assertEvents("REQUEST_ID_REUSED 1");
+    }
+
+    @Test
+    void anEvictedMassCancelIdIsAnUnknownOutcomeAfterAFailover() {
+        sendRequest(MassCancel.ofAllInstruments(1));
+        killActiveNode();
+        site.getActive().sendRejection(1, Reason.REQUEST_ID_REUSED);
+
+        assertEvents("OUTCOME_UNKNOWN 1");
     }
 
     @Test

@@ -4,6 +4,8 @@ import dev.mulberry.engine.CommandWriter;
 import dev.mulberry.engine.command.MassCancelCommandDecoder;
 import dev.mulberry.engine.command.MassCancelCommandEncoder;
 import dev.mulberry.engine.command.MessageHeaderDecoder;
+import dev.mulberry.engine.command.OrderCommandDecoder;
+import dev.mulberry.engine.command.PostCommandDecoder;
 import dev.mulberry.node.feed.codec.CommandDecoder;
 import dev.mulberry.node.runtime.EngineMemoryBudget.Verdict;
 import dev.mulberry.node.shard.Shard;
@@ -33,6 +35,7 @@ final class CommandIntake {
     private final LongArrayQueue accountIds = new LongArrayQueue();
     private final LongArrayQueue requestIds = new LongArrayQueue();
 
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final Shard shard;
     private final DiskReserveGuard diskReserve;
     private final MemoryGuard memoryGuard;
@@ -51,12 +54,20 @@ final class CommandIntake {
             return;
         }
         boolean refusable = command.refusable() != 0;
+        if (sender.getRefusedMassCancels().containsAccount(command.accountId()) && isPostOrOrder(commandBytes)) {
+            sender.addRefusal(commandNumber, refusable ? Reason.OVERLOADED : Reason.OUTCOME_UNKNOWN);
+            return;
+        }
         Verdict memoryVerdict =
                 memoryGuard.checkCommand(shard.getEngine(), command.accountId(), commandBytes, refusable);
         boolean isDiskFull = refusable
                 ? shard.getNodeContext().isShardDiskNearlyFull(shard.getShardId())
                 : !diskReserve.admitCommand(command.accountId(), commandBytes);
-        if ((isDiskFull || memoryVerdict != Verdict.ADMITTED) && needsTombstone(commandBytes)) {
+        boolean isRefused = isDiskFull || memoryVerdict != Verdict.ADMITTED;
+        if (isRefused && isMassCancelOrWithdrawal(commandBytes) && !isWithdrawal(commandBytes)) {
+            sender.getRefusedMassCancels().addRefusal(command.accountId(), commandNumber);
+        }
+        if (isRefused && needsTombstone(commandBytes)) {
             proposeCommand(sender, command, copyAsRefused(commandBytes));
         } else if (isDiskFull) {
             sender.addRefusal(commandNumber, Reason.DISK_FULL);
@@ -80,13 +91,25 @@ final class CommandIntake {
 
     /** The engine refuses a withdrawal itself, so that its tombstone commits before the mass cancel behind it. */
     private boolean needsTombstone(DirectBuffer command) {
-        MessageHeaderDecoder header = new MessageHeaderDecoder().wrap(command, 0);
-        return header.templateId() == MassCancelCommandDecoder.TEMPLATE_ID
+        return isWithdrawal(command)
+                && shard.getEngine().getRulesVersion() >= CommandWriter.REFUSED_WITHDRAWAL_RULES_VERSION;
+    }
+
+    private boolean isPostOrOrder(DirectBuffer command) {
+        int templateId = header.wrap(command, 0).templateId();
+        return templateId == PostCommandDecoder.TEMPLATE_ID || templateId == OrderCommandDecoder.TEMPLATE_ID;
+    }
+
+    private boolean isMassCancelOrWithdrawal(DirectBuffer command) {
+        return header.wrap(command, 0).templateId() == MassCancelCommandDecoder.TEMPLATE_ID;
+    }
+
+    private boolean isWithdrawal(DirectBuffer command) {
+        return isMassCancelOrWithdrawal(command)
                 && new MassCancelCommandDecoder()
                                 .wrapAndApplyHeader(command, 0, header)
                                 .targetRequestId()
-                        != 0
-                && shard.getEngine().getRulesVersion() >= CommandWriter.REFUSED_WITHDRAWAL_RULES_VERSION;
+                        != 0;
     }
 
     private static DirectBuffer copyAsRefused(DirectBuffer withdrawal) {

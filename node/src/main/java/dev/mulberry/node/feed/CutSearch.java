@@ -1,6 +1,11 @@
 package dev.mulberry.node.feed;
 
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventCodec;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.storage.history.HistoryEvent;
 import dev.mulberry.storage.history.HistoryPage;
 import dev.mulberry.storage.history.HistoryQuery;
 import dev.mulberry.storage.history.OriginLog;
@@ -9,6 +14,9 @@ import java.util.function.LongConsumer;
 
 /** Finds the cursor that separates the events up to a timestamp from the later ones. Single-use. */
 final class CutSearch {
+    private static final long FIRST_WINDOW_EVENT_COUNT = 64;
+    private static final int MAX_PAGE_BYTES = 64 * 1024;
+
     private final Cursor cut = new Cursor();
     private final MergedHistory history;
     private final Consumer<Cursor> callback;
@@ -22,7 +30,23 @@ final class CutSearch {
 
     /** Archived events count as earlier, whatever their timestamps. */
     void findAtTimestamp(long timestamp) {
-        searchOrigin(0, timestamp, 1);
+        searchOrigin(0, timestamp);
+    }
+
+    /**
+     * Finds the cut of what {@code site} had logged or imported at {@code timestamp}. An event of another origin can
+     * arrive long after its own timestamp, so it counts as earlier only if an earlier IMPORTED event of {@code site}
+     * names it, or if it is archived.
+     */
+    void findAtArrivalTimestamp(int site, long timestamp) {
+        findLastIndex(site, timestamp, 1, index -> {
+            cut.setAll(history.getStart()::get).set(site, history.getPosition(site, index));
+            if (history.getOriginCount() == 1) {
+                callback.accept(cut);
+            } else {
+                searchImportsBackwards(site, index, FIRST_WINDOW_EVENT_COUNT);
+            }
+        });
     }
 
     /**
@@ -55,24 +79,71 @@ final class CutSearch {
         });
     }
 
-    private void searchOrigin(int origin, long timestamp, long minIndex) {
+    private void searchOrigin(int origin, long timestamp) {
         if (origin == history.getOriginCount()) {
             callback.accept(cut);
             return;
         }
+        findLastIndex(origin, timestamp, 1, index -> {
+            cut.set(origin, history.getPosition(origin, index));
+            searchOrigin(origin + 1, timestamp);
+        });
+    }
+
+    /** Finds the last event of {@code origin} that is archived, or is not later than {@code timestamp}. */
+    private void findLastIndex(int origin, long timestamp, long minIndex, LongConsumer consumer) {
         OriginLog log = history.getLog(origin);
         long fromIndex = Math.max(minIndex, log.getStartPosition().index() + 1);
         long lastIndex = log.getLastIndex();
         readLog(origin, HistoryQuery.ofRange(fromIndex, lastIndex, 1).withMinTimestamp(timestamp + 1), page -> {
             if (page.getEventCount() == 0 && page.getNextIndex() <= lastIndex) {
-                searchOrigin(origin, timestamp, page.getNextIndex());
+                findLastIndex(origin, timestamp, page.getNextIndex(), consumer);
             } else {
-                long index =
-                        page.getEventCount() == 0 ? lastIndex : page.getEvent(0).getIndex() - 1;
-                cut.set(origin, history.getPosition(origin, index));
-                searchOrigin(origin + 1, timestamp, 1);
+                consumer.accept(
+                        page.getEventCount() == 0 ? lastIndex : page.getEvent(0).getIndex() - 1);
             }
         });
+    }
+
+    /** Completes the cut from the last IMPORTED event up to {@code toIndex}. A log reads only forwards, so the windows double. */
+    private void searchImportsBackwards(int site, long toIndex, long windowEventCount) {
+        long archivedIndex = history.getLog(site).getStartPosition().index();
+        if (toIndex <= archivedIndex) {
+            callback.accept(cut);
+            return;
+        }
+        long fromIndex = Math.max(archivedIndex, toIndex - windowEventCount) + 1;
+        scanImports(site, fromIndex, toIndex, () -> searchImportsBackwards(site, fromIndex - 1, 2 * windowEventCount));
+    }
+
+    /** Advances the cut by the IMPORTED events in a range, and completes it unless there is none. */
+    private void scanImports(int site, long fromIndex, long toIndex, Runnable noMatchCallback) {
+        HistoryQuery query = HistoryQuery.ofRange(fromIndex, toIndex, MAX_PAGE_BYTES)
+                .withCondition(
+                        event -> EventCodec.readType(event.getBuffer(), event.getOffset()) == EventType.IMPORTED);
+        readLog(site, query, page -> {
+            if (page.getEventCount() > 0) {
+                advanceCut(page.getEvent(page.getEventCount() - 1));
+            }
+            Runnable endCallback = page.getEventCount() > 0 ? () -> callback.accept(cut) : noMatchCallback;
+            if (page.getNextIndex() <= toIndex) {
+                scanImports(site, page.getNextIndex(), toIndex, endCallback);
+            } else {
+                endCallback.run();
+            }
+        });
+    }
+
+    private void advanceCut(HistoryEvent encoded) {
+        Event imported = new Event();
+        int offset = encoded.getOffset();
+        if (!EventCodec.decode(encoded.getBuffer(), offset, offset + encoded.getLength(), imported)) {
+            throw new IllegalStateException("IMPORTED event at index=" + encoded.getIndex() + " is malformed");
+        }
+        for (int origin = 0; origin < history.getOriginCount(); origin++) {
+            long position = history.getPosition(origin, imported.get(EventField.getIndexField(origin)));
+            cut.set(origin, Math.max(cut.get(origin), position));
+        }
     }
 
     private void readLog(int origin, HistoryQuery query, Consumer<HistoryPage> pageCallback) {

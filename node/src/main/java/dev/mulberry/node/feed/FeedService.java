@@ -208,6 +208,7 @@ public final class FeedService implements ShardService {
         }
         long nowNanos = shard.getLoopContext().getTimeSource().getMonotonicNanos();
         if (subscription != null && subscription.acceptBatch(subscriptionId, batch.sequence(), nowNanos)) {
+            subscription.getRefusedMassCancels().acknowledgeBefore(batch.firstUnansweredNumber());
             readItems(subscription);
         } else {
             BatchWriter reply = new BatchWriter();
@@ -293,6 +294,7 @@ public final class FeedService implements ShardService {
         Consumer<Reason> failureSender =
                 reason -> pageSender.accept(new MergedPage(reason, List.of(), history.getStart(), false));
         CutSearch search = new CutSearch(history, cut -> pageSender.accept(MergedPage.createEmpty(cut)), failureSender);
+        int site = shard.getNodeContext().getSite();
         long retentionNanos =
                 shard.getNodeContext().getSettings().historyRetention().toNanos();
         boolean precedesRetention = startTimestamp < shard.getEngine().getFrontier() - retentionNanos;
@@ -300,7 +302,7 @@ public final class FeedService implements ShardService {
             if (precedesRetention && startTimestamp < archivedTimestamp) {
                 failureSender.accept(Reason.HISTORY_EXPIRED);
             } else {
-                search.findAtTimestamp(startTimestamp);
+                search.findAtArrivalTimestamp(site, startTimestamp);
             }
         });
     }

@@ -1,6 +1,7 @@
 package dev.mulberry.node.feed;
 
 import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.engine.cancel.MassCancels;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.feed.codec.CancelDeferredEncoder;
@@ -24,6 +25,7 @@ final class Subscription {
 
     private final AccountFilter filter = new AccountFilter();
     private final Int2IntHashMap disconnectTimeoutMillisByAccount = new Int2IntHashMap(0);
+    private final UnacknowledgedRefusals refusedMassCancels = new UnacknowledgedRefusals();
     private final BatchWriter batch = new BatchWriter();
     private final FeedBatchEncoder batchEncoder = new FeedBatchEncoder();
     private final LiveEventEncoder eventEncoder = new LiveEventEncoder();
@@ -69,6 +71,10 @@ final class Subscription {
 
     AccountFilter getFilter() {
         return filter;
+    }
+
+    UnacknowledgedRefusals getRefusedMassCancels() {
+        return refusedMassCancels;
     }
 
     /** Returns the mutable timeouts of the accounts that have a cancel-on-disconnect session at the gateway. */
@@ -151,14 +157,17 @@ final class Subscription {
         endItem(batch.beginMessage(refusedEncoder)
                 .commandNumber(commandNumber)
                 .reason(reason.value())
-                .accountAtLimit(BatchWriter.encodeFlag(false)));
+                .accountAtLimit(BatchWriter.encodeFlag(false))
+                .idMayBeEvicted(
+                        BatchWriter.encodeFlag(shard.getEngine().getRulesVersion() < MassCancels.FIRST_RULES_VERSION)));
     }
 
     void addAccountLimitRefusal(long commandNumber) {
         endItem(batch.beginMessage(refusedEncoder)
                 .commandNumber(commandNumber)
                 .reason(Reason.OVERLOADED.value())
-                .accountAtLimit(BatchWriter.encodeFlag(true)));
+                .accountAtLimit(BatchWriter.encodeFlag(true))
+                .idMayBeEvicted(BatchWriter.encodeFlag(false)));
     }
 
     void addDuplicate(long commandNumber, long firstEventIndex) {

@@ -41,10 +41,17 @@ final class CommandQueue {
     private static final Rejection REPEAT_REFUSED = new Rejection(
             Reason.OUTCOME_UNKNOWN,
             "an earlier leader may have run the cancel, and the disk of this one is nearly full");
-    private static final Rejection MASS_CANCEL_ID_REFUSED = new Rejection(
+    private static final Rejection FOLLOWS_REFUSED_MASS_CANCEL = new Rejection(
+            Reason.OVERLOADED,
+            "the shard has refused a mass cancel of this session, whose retry would end the request");
+    private static final Rejection REPEAT_FOLLOWS_REFUSED_MASS_CANCEL = new Rejection(
+            Reason.OUTCOME_UNKNOWN,
+            "an earlier leader may have run the request, and this one has refused a mass cancel of this session");
+    private static final Rejection MASS_CANCEL_ID_COLLIDES = new Rejection(
+            Reason.REQUEST_ID_REUSED, "requestId is that of another process's mass cancel; send a new id");
+    private static final Rejection MASS_CANCEL_ID_EVICTED = new Rejection(
             Reason.REQUEST_ID_REUSED,
-            "requestId is that of another process's mass cancel, or older than those that the shard remembers;"
-                    + " send a new id");
+            "requestId is older than the mass cancels that the shard remembers; send a new id");
     private static final Rejection MASS_CANCEL_ID_REUSED = new Rejection(
             Reason.REQUEST_ID_REUSED,
             "requestId is that of an earlier mass cancel, so this one ended nothing; send a new id");
@@ -98,6 +105,10 @@ final class CommandQueue {
         return getSize() == 0;
     }
 
+    long getFirstUnansweredNumber() {
+        return firstNumber;
+    }
+
     boolean admitsRequest(AccountUsage account, boolean isPost) {
         return admission.admitsRequest(
                 account, getSize() - throttled.getSize() + throttled.countCommandsAhead(account), isPost);
@@ -118,7 +129,7 @@ final class CommandQueue {
             context.rejectCommand(command, ShardProgress.HISTORY_LOST);
         } else if (started && progress.getCursor().covers(command.requiredCursor)) {
             withdrawIfOvertaken(command);
-            if (command.massCancel != null && command.withdrawnRequestId == PendingCommand.NO_TARGET) {
+            if (command.isMassCancel()) {
                 withdrawHeldCommands(command.getSession());
             }
             unsent.add(command);
@@ -143,6 +154,14 @@ final class CommandQueue {
                 pool.releaseCommand(command);
                 continue;
             }
+            if (followsRefusedMassCancel(command)) {
+                withdrawIfOvertaken(command);
+                context.rejectCommand(
+                        command,
+                        command.transmitted ? REPEAT_FOLLOWS_REFUSED_MASS_CANCEL : FOLLOWS_REFUSED_MASS_CANCEL);
+                continue;
+            }
+            recordMassCancelRetry(command);
             batch.endMessage(batch.beginMessage(encoder)
                     .commandNumber(nextNumber)
                     .refusable(BatchWriter.encodeFlag(!command.cancel && !command.transmitted))
@@ -176,17 +195,24 @@ final class CommandQueue {
         firstNumber = nextNumber;
     }
 
-    void onRefused(long commandNumber, Reason reason, boolean accountAtLimit) {
+    void onRefused(long commandNumber, Reason reason, boolean accountAtLimit, boolean idMayBeEvicted) {
         PendingCommand command = takeInFlight(commandNumber);
         if (command != null) {
             withdrawIfOvertaken(command);
-
+            if (Protocol.isTransient(reason)) {
+                recordMassCancelRefusal(command);
+            }
+            if (reason == Reason.REQUEST_ID_REUSED && command.massCancel != null) {
+                context.rejectCommand(
+                        command,
+                        idMayBeEvicted ? MASS_CANCEL_ID_EVICTED : MASS_CANCEL_ID_COLLIDES,
+                        idMayBeEvicted ? EarlierCopy.NOT_CHECKED : EarlierCopy.INVALID);
+                return;
+            }
             boolean uncertain = (reason == Reason.DISK_FULL || (reason == Reason.OVERLOADED && command.cancel))
                     && command.retransmitted;
             Rejection rejection = accountAtLimit ? ACCOUNT_AT_LIMIT : SHARD_REJECTIONS.get(reason);
-            if (reason == Reason.REQUEST_ID_REUSED && command.massCancel != null) {
-                rejection = MASS_CANCEL_ID_REFUSED;
-            } else if (reason == Reason.NONE && command.ruleRejection != null) {
+            if (reason == Reason.NONE && command.ruleRejection != null) {
                 rejection = command.ruleRejection;
             }
             // The leader's refusal follows its earlier events in the feed.
@@ -299,6 +325,8 @@ final class CommandQueue {
             PendingCommand command = commands.remove();
             boolean overdue = nowNanos - command.arrivalNanos >= ShardProgress.WAIT_TIMEOUT_NANOS;
             if (overdue && command.cancel && !overdueCancels.reviewCancel(command)) {
+                // The copy that is kept can be refused.
+                recordMassCancelRefusal(command);
                 pool.releaseCommand(command);
             } else if (!overdue || command.cancel || command.transmitted) {
                 commands.add(command);
@@ -332,6 +360,29 @@ final class CommandQueue {
         return true;
     }
 
+    private boolean followsRefusedMassCancel(PendingCommand command) {
+        RefusedMassCancels refused = command.getSession().getStream(shardId).refusedMassCancels;
+        return refused != null && command.withdrawable && refused.blocksRequest(command.arrivalNanos);
+    }
+
+    private void recordMassCancelRefusal(PendingCommand command) {
+        if (command.isMassCancel()) {
+            ReportStream stream = command.getSession().getStream(shardId);
+            if (stream.refusedMassCancels == null) {
+                stream.refusedMassCancels = new RefusedMassCancels();
+            }
+            stream.refusedMassCancels.addRefusal(command.requestId, context.getNowNanos());
+        }
+    }
+
+    private void recordMassCancelRetry(PendingCommand command) {
+        RefusedMassCancels refused =
+                command.isMassCancel() ? command.getSession().getStream(shardId).refusedMassCancels : null;
+        if (refused != null) {
+            refused.recordRetry(command.requestId);
+        }
+    }
+
     /** Without its session, an order must not run long after it was placed, nor a post after cancel-on-disconnect. */
     private static boolean isAbandoned(PendingCommand command) {
         Session session = command.getSession();
@@ -360,6 +411,8 @@ final class CommandQueue {
                         || command.getSession().getStream(shardId).state == ReportStream.State.REPLAYING)) {
             acknowledgeCancel(command, command.cancelTargetId);
         }
+        // The refusal of an earlier copy can arrive after this one was sent.
+        recordMassCancelRetry(command);
         PendingCommand.MassCancelProgress massCancel = command.massCancel;
         if (massCancel != null && --massCancel.remainingShardCount == 0 && !massCancel.refused) {
             answerMassCancel(command.getSession(), command.requestId, massCancel);
@@ -402,7 +455,9 @@ final class CommandQueue {
 
     private static String describeShardRefusal(Reason reason) {
         return switch (reason) {
-            case OUTCOME_UNKNOWN -> "requestId is older than the requests that the shard remembers; query its status";
+            case OUTCOME_UNKNOWN ->
+                "requestId is older than the requests that the shard remembers, or its repeat follows a refused mass cancel;"
+                        + " query its status";
             case REQUEST_ID_REUSED -> "requestId was already used on this instrument, with other arguments";
             case OVERLOADED -> "the shard is at its capacity and takes only cancels";
             case DISK_FULL -> "the disk of the shard's leader is nearly full, and it takes only cancels";

@@ -84,6 +84,11 @@ final class PendingCommand {
         }
     }
 
+    /** Returns whether it is a mass cancel itself, and not one of its withdrawals. */
+    boolean isMassCancel() {
+        return massCancel != null && withdrawnRequestId == NO_TARGET;
+    }
+
     Session getSession() {
         return Objects.requireNonNull(session, "the command is in the pool");
     }

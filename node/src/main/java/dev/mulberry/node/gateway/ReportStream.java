@@ -41,6 +41,10 @@ final class ReportStream {
     /** From this time the session's orders are refused, so that a replay that they outrun can finish. */
     long replayDeadlineNanos = Loop.NO_DEADLINE;
 
+    /** Null until the shard refuses a mass cancel of the session. */
+    @Nullable
+    RefusedMassCancels refusedMassCancels;
+
     ReportStream(Session session) {
         this.session = session;
     }

@@ -59,6 +59,7 @@ final class ShardChannel {
     private long term = -1;
     private long subscriptionId;
     private long sentSequence;
+    private boolean isBatchRetained;
     private long receivedSequence;
     private boolean probeRequested;
     private long lastSendNanos;
@@ -285,7 +286,8 @@ final class ShardChannel {
                 commands.onRefused(
                         reader.decode(refusedDecoder).commandNumber(),
                         Reason.get(refusedDecoder.reason()),
-                        refusedDecoder.accountAtLimit() != 0);
+                        refusedDecoder.accountAtLimit() != 0,
+                        refusedDecoder.idMayBeEvicted() != 0);
             case CommandDuplicateDecoder.TEMPLATE_ID -> {
                 CommandDuplicateDecoder duplicate = reader.decode(new CommandDuplicateDecoder());
                 commands.onDuplicate(duplicate.commandNumber(), duplicate.firstPosition(), duplicateListener);
@@ -332,7 +334,12 @@ final class ShardChannel {
         }
         answerDeadlineNanos = Math.min(answerDeadlineNanos, nowNanos + ANSWER_TIMEOUT_NANOS);
         batchEncoder.subscriptionId(subscriptionId).sequence(sentSequence + 1).term(term);
-        if (context.sendMessage(getLeaderAddress(), batch)) {
+        // A retained batch has commands that were written before the gateway had any later outcome.
+        if (!isBatchRetained) {
+            batchEncoder.firstUnansweredNumber(commands.getFirstUnansweredNumber());
+        }
+        isBatchRetained = !context.sendMessage(getLeaderAddress(), batch);
+        if (!isBatchRetained) {
             sentSequence++;
             context.getPacer().recordBatch(nowNanos);
             clearBatch();
@@ -344,6 +351,7 @@ final class ShardChannel {
     }
 
     private void clearBatch() {
+        isBatchRetained = false;
         batch.endMessage(batch.clear().beginMessage(batchEncoder));
     }
 }

@@ -3,12 +3,14 @@ package dev.mulberry.node.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.protocol.BooleanType;
+import dev.mulberry.protocol.EarlierCopy;
 import dev.mulberry.protocol.MassCancelAcceptedDecoder;
 import dev.mulberry.protocol.MassCancelEncoder;
 import dev.mulberry.protocol.MessageHeaderEncoder;
 import dev.mulberry.protocol.PostEncoder;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
+import dev.mulberry.protocol.RequestRejectedDecoder;
 import dev.mulberry.protocol.Side;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -155,6 +157,8 @@ class MassCancelAcceptanceTest extends VenueFixture {
 
         assertThat(hasAcceptance(dealer)).isEqualTo(isAccepted);
         assertThat(dealer.reasons).isEqualTo(isAccepted ? List.of() : List.of(Reason.REQUEST_ID_REUSED));
+        assertThat(dealer.mapMessages(new RequestRejectedDecoder(), RequestRejectedDecoder::earlierCopy))
+                .isEqualTo(isAccepted ? List.of() : List.of(EarlierCopy.INVALID));
     }
 
     @Test

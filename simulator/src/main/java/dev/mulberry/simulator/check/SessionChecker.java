@@ -278,7 +278,10 @@ public final class SessionChecker implements SessionListener {
             }
         }
         // A closing session abandons its cancels, and onClosed then checks why it closed.
+        // Only rules version 5 refuses the resend of an evicted mass cancel id.
         boolean mayRefuseCancel = reason == Reason.SITE_RETIRED
+                || (reason == Reason.OUTCOME_UNKNOWN
+                        && detail.contains("older than the mass cancels that the shard remembers"))
                 || Stream.of(Reason.SITE_RETIRED.name(), "has already run", "the session is closed")
                         .anyMatch(detail::contains);
         require(!request.isCancel() || mayRefuseCancel, "cancel was refused as %s: %s", reason, request);

@@ -50,6 +50,10 @@ public record HistoryQuery(
         return new HistoryQuery(fromIndex, toIndex, maxBytes, minTimestamp, accounts, newInstrument, condition);
     }
 
+    public HistoryQuery withCondition(Predicate<HistoryEvent> newCondition) {
+        return new HistoryQuery(fromIndex, toIndex, maxBytes, minTimestamp, accounts, instrument, newCondition);
+    }
+
     boolean matches(HistoryEvent event) {
         return event.getTimestamp() >= minTimestamp
                 && (accounts.isEmpty()

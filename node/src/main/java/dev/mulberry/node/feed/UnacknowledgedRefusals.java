@@ -1,0 +1,31 @@
+package dev.mulberry.node.feed;
+
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * The accounts of one subscription with a refused mass cancel whose refusal the gateway has yet to process. Their postings and
+ * orders in transit must be refused too, because the retry of that mass cancel would end them.
+ */
+final class UnacknowledgedRefusals {
+    private static final long NO_COMMAND = -1;
+
+    private final Long2LongHashMap commandNumbersByAccount = new Long2LongHashMap(NO_COMMAND);
+    private long lastCommandNumber;
+    private long firstUnansweredNumber;
+
+    void addRefusal(int accountId, long commandNumber) {
+        commandNumbersByAccount.put(accountId, commandNumber);
+        lastCommandNumber = commandNumber;
+    }
+
+    void acknowledgeBefore(long commandNumber) {
+        firstUnansweredNumber = commandNumber;
+        if (lastCommandNumber < commandNumber && !commandNumbersByAccount.isEmpty()) {
+            commandNumbersByAccount.clear();
+        }
+    }
+
+    boolean containsAccount(int accountId) {
+        return !commandNumbersByAccount.isEmpty() && commandNumbersByAccount.get(accountId) >= firstUnansweredNumber;
+    }
+}

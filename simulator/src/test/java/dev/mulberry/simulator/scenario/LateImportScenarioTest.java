@@ -1,0 +1,102 @@
+package dev.mulberry.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
+
+import dev.mulberry.client.model.Report;
+import dev.mulberry.client.session.ResumeToken;
+import dev.mulberry.client.session.SessionListener;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.node.feed.codec.FeedBatchDecoder;
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.protocol.ReportType;
+import dev.mulberry.raft.RaftGroup;
+import dev.mulberry.simulator.runtime.Fault;
+import dev.mulberry.simulator.runtime.SessionDriver;
+import dev.mulberry.simulator.workload.SimulatedClient;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+
+/** A fill is stamped before its dealer logs on at site a, which commits that fill only after the logon. */
+class LateImportScenarioTest extends Scenario {
+    private final List<Report> reports = new ArrayList<>();
+    private final SessionListener listener = new SessionListener() {
+        @Override
+        public void onReport(Report report) {
+            reports.add(report);
+        }
+    };
+
+    /** @param localOrderCount the events of site a between its last import and the logon */
+    @ParameterizedTest
+    @CsvSource({"false, 0", "true, 0", "true, 300"})
+    void streamDeliversOnlyTheFillThatArrivesAfterTheLogon(boolean startsLate, int localOrderCount) {
+        startCluster();
+        postOffer(connectDealer("b"), 900);
+        SimulatedClient remoteTrader = connectTrader("b");
+        SimulatedClient localTrader = connectTrader("a");
+        assertThat(buyLocally(remoteTrader, 1)).isEqualTo(1);
+        runForMillis(1000);
+        Fault shippingOutage =
+                dropMessages(message -> isEventBatch(message) && Address.getSite(message.destination()) == 0);
+        assertThat(buyLocally(remoteTrader, 2)).isEqualTo(2);
+        for (int count = 0; count < localOrderCount; count++) {
+            assertThat(awaitFilledQuantity(sendFillOrKill(localTrader, 1000))).isZero();
+        }
+        runForMillis(2000);
+
+        Fault feedOutage = dropMessages(message -> startsLate
+                && message.getSchemaId() == FeedBatchDecoder.SCHEMA_ID
+                && Address.getSite(message.destination()) == 0);
+        SessionDriver session =
+                new SessionDriver(simulation.getCluster(), 0, "dealer-1", listener, ResumeToken.PRESENT);
+        runForMillis(2100);
+        assertThat(session.getResumeToken().getStartedShardMask()).isEqualTo(startsLate ? 0 : 1);
+        shippingOutage.heal();
+        runForMillis(3000);
+        feedOutage.heal();
+        runForMillis(5000);
+
+        assertThat(reports)
+                .filteredOn(report -> report.type() == ReportType.FILL)
+                .extracting(Report::quantity)
+                .containsExactly(2L);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "a late stream cuts the local log by timestamp, which is the time of the proposal and not of the commit",
+            withExceptions = MultipleFailuresError.class)
+    void streamDeliversAFillThatWasProposedBeforeTheOutageAndCommittedAfterTheLogon() {
+        startCluster();
+        postOffer(connectDealer("b"), 900);
+        SimulatedClient trader = connectTrader("a");
+        assertThat(buyLocally(trader, 1)).isEqualTo(1);
+        runForMillis(1000);
+        int leaderId = awaitLeader("a").getId();
+        Fault acknowledgementOutage = dropMessages(message ->
+                message.getSchemaId() == RaftGroup.SCHEMA_ID && Address.getNodeId(message.destination()) == leaderId);
+        trader.buy(2);
+        runForMillis(20);
+        Fault outage = dropMessages(selectRaftAround("a1").or(selectRaftAround("a2")));
+        runForMillis(3000);
+        assertThat(listEvents("a", EventType.FILL)).hasSize(1);
+
+        SessionDriver session =
+                new SessionDriver(simulation.getCluster(), 0, "dealer-1", listener, ResumeToken.PRESENT);
+        runForMillis(2100);
+        acknowledgementOutage.heal();
+        outage.heal();
+        runForMillis(5000);
+
+        assertThat(listEvents("a", EventType.FILL)).hasSize(2);
+        assertThat(session.getResumeToken().getStartedShardMask()).isOne();
+        assertAll(() -> assertThat(reports).extracting(Report::quantity).containsExactly(2L));
+    }
+}
