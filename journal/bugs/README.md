@@ -12,6 +12,7 @@
 - [A shard that could not stamp queued a withdrawal for every mass cancel](cancels/deferred-withdrawals-repeat.md)
 - [A cancel that overtook its own posting was dropped](cancels/early-cancel-of-posting-in-backlog.md)
 - [A lagging site drops a mass cancel that was sent ahead](cancels/early-copy-limit-drops-mass-cancel.md)
+- [A mass cancel that had run was reported as `REQUEST_ID_REUSED`](cancels/evicted-id-reported-as-collision.md)
 - [An imported copy of an evicted mass cancel ran as a new one](cancels/evicted-mass-cancel-runs-again-on-import.md)
 - [A failover at a lagging site lost a cancel that was sent ahead](cancels/failover-drops-early-cancel.md)
 - [A site with a full disk filled an order 8 s after its mass cancel](cancels/full-disk-dropped-early-mass-cancel.md)
@@ -45,6 +46,7 @@
 - [A cancel's early acceptance was delivered twice](cancels/repeated-cancel-acceptance.md)
 - [A cancel that was repeated at another site never became final](cancels/repeated-cancel-never-final.md)
 - [A burst of mass cancels used up the rows for withdrawals](cancels/repeated-withdrawals-fill-pending-rows.md)
+- [A session's orders overtook its refused mass cancel, whose retry ended them](cancels/requests-overtake-refused-mass-cancel.md)
 - [A rescan of pending cancels delays the mass cancels that are sent ahead](cancels/rescan-delays-mass-cancels.md)
 - [A resent mass cancel was evicted before its answer](cancels/resent-mass-cancel-is-evicted.md)
 - [A resent order survived its session's later mass cancel](cancels/resent-order-survives-mass-cancel.md)
@@ -69,6 +71,7 @@
 - [Closing a session silently ended the repeat of a cancel](clients/close-abandons-cancel-repeat.md)
 - [A session that connected while a shard was down missed its reports](clients/connect-without-a-shard.md)
 - [A gateway that was cut off from one leader refused its orders](clients/gateway-cut-from-one-leader.md)
+- [A late report stream omitted a partitioned site's fill](clients/late-stream-omits-late-import.md)
 - [A new query waited 30 s at a node of release 0.6.0](clients/new-query-at-an-old-node.md)
 - [Padded queries exhausted a node's heap](clients/padded-queries.md)
 - [Queries were not retried](clients/query-retries.md)
@@ -85,6 +88,7 @@
 - [A node that started with a bad clock reported nothing](clocks/bad-clock-at-start.md)
 - [A site that resumes with frozen clocks stamps for a moment](clocks/frozen-clocks.md)
 - [One imprecise and one silent NTP server stopped every site](clocks/imprecise-ntp-server.md)
+- [An NTP server was identified by its list entry instead of its address](clocks/ntp-addresses-and-denials.md)
 - [Clocks within 300 ms stopped a site that had no NTP servers](clocks/required-ntp-servers.md)
 
 ## commands
@@ -222,9 +226,12 @@
 - [`node add` succeeded with no replicas](nodes/node-add-returns-early.md)
 - [Old disks that counted as verified](nodes/old-disks-counted-as-verified.md)
 - [Hung disks and expired certificates fired no critical alert](nodes/outage-without-critical-alert.md)
+- [A default Debian hosts file kept a site from starting](nodes/own-name-resolves-to-loopback.md)
+- [A refused JVM option made systemd restart a node indefinitely](nodes/refused-jvm-option-restarts-node.md)
 - [A replaced host that booted again lost accepted fills](nodes/replaced-host-returns.md)
 - [A follower's hung disk exhausted its leader's heap](nodes/retained-entries-exhaust-heap.md)
 - [A node with a stalled loop stayed ready](nodes/stalled-loop-stays-ready.md)
+- [No alert named a node that waited at its start](nodes/waiting-node-has-no-alert.md)
 - [The warm-up exhausted the direct memory of a node with one core](nodes/warm-up-exhausted-direct-memory.md)
 - [A node stayed unready far beyond `max_warm_up_seconds`](nodes/warm-up-ignored-its-limit.md)
 
@@ -328,6 +335,7 @@
 - [A second start forgot that the log was lost](storage/second-start-replays-released-segments.md)
 - [A shared archive lost the intact copies of a segment](storage/shared-archive-overwrite.md)
 - [A power loss before the first snapshot left history damaged for good](storage/torn-history-before-first-snapshot.md)
+- [One EAGAIN from io_uring stopped a node](storage/transient-io-uring-error-stops-node.md)
 - [One unreadable sector of history stopped a node at every start](storage/unreadable-history-sector.md)
 - [One unreadable sector of a snapshot or the log stopped a node at every start](storage/unreadable-snapshot-or-log-sector.md)
 - [A node that was down for long archived unverified segments](storage/unverified-archive-after-outage.md)

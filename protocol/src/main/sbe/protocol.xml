@@ -374,7 +374,7 @@
   <sbe:message name="RequestRejected" id="22">
     <field name="requestId" id="1" type="int64"/>
     <field name="reason" id="2" type="Reason"/>
-    <field name="earlierCopy" id="4" type="EarlierCopy" sinceVersion="4" description="Checked only for OVERLOADED, RATE_LIMIT and invalid arguments"/>
+    <field name="earlierCopy" id="4" type="EarlierCopy" sinceVersion="4" description="Checked only for OVERLOADED, RATE_LIMIT, invalid arguments and colliding mass cancel ids"/>
     <data name="detail" id="3" type="varText"/>
   </sbe:message>
 
