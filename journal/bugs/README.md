@@ -14,6 +14,7 @@
 - [A lagging site drops a mass cancel that was sent ahead](cancels/early-copy-limit-drops-mass-cancel.md)
 - [A mass cancel that had run was reported as `REQUEST_ID_REUSED`](cancels/evicted-id-reported-as-collision.md)
 - [An imported copy of an evicted mass cancel ran as a new one](cancels/evicted-mass-cancel-runs-again-on-import.md)
+- [Each mass cancel cancelled an evicted request at all sites again](cancels/evicted-target-is-withdrawn-repeatedly.md)
 - [A failover at a lagging site lost a cancel that was sent ahead](cancels/failover-drops-early-cancel.md)
 - [A site with a full disk filled an order 8 s after its mass cancel](cancels/full-disk-dropped-early-mass-cancel.md)
 - [After clocks were set back, other sites filled a cancelled posting](cancels/future-timestamps-block-cancels.md)
@@ -222,6 +223,7 @@
 - [Every node of a site could be drained or removed](nodes/every-node-drained.md)
 - [A node with an expired certificate stayed ready](nodes/expired-certificate-stays-ready.md)
 - [Former members waited for ever, or formed a second group](nodes/former-members-form-second-group.md)
+- [A replacement site changed leaders throughout its import](nodes/history-backlog-moves-leader.md)
 - [A leader with a hung disk found no successor](nodes/hung-leader-without-a-successor.md)
 - [`node add` succeeded with no replicas](nodes/node-add-returns-early.md)
 - [Old disks that counted as verified](nodes/old-disks-counted-as-verified.md)
@@ -346,6 +348,7 @@
 - [An earlier release damaged upgraded data](upgrades/earlier-release-on-upgraded-data.md)
 - [An upgrade from 0.4.0 forgot evicted ids](upgrades/forgotten-id-floor.md)
 - [A lost node kept an upgraded site unready](upgrades/lost-node-after-upgrade.md)
+- [A new site started under the previous release's rules](upgrades/new-site-starts-under-old-rules.md)
 - [A replacement could import the history under rules version 3](upgrades/replacement-imports-under-old-rules.md)
 - [Retiring the last 0.5.0 site still sold an increase twice](upgrades/retirement-during-upgrade-uses-old-rules.md)
 - [A restore went undetected while the other sites ran 0.5.0](upgrades/rollback-beside-older-release.md)
