@@ -10,3 +10,5 @@ The resend of an evicted id ends as `OUTCOME_UNKNOWN`. Changing the engine's ans
 upgrade ends would run the mass cancel a second time.
 
 **Checker.** `SessionChecker` demanded that no cancel be refused, which version 5 cannot promise. It now accepts `OUTCOME_UNKNOWN` with this one detail, and still fails on `REQUEST_ID_REUSED`.
+
+`EvictedMassCancelScenarioTest` scripts it at a single site. With three sites, up to 700 resends were accepted, since that version also keeps merged mass cancels.
