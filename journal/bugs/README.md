@@ -118,6 +118,7 @@
 
 - [A FIX book was older than the session's own report](fix/fix-book-older-than-report.md)
 - [A FIX cancel that named a refused replace left its order live](fix/fix-cancel-after-refused-replace.md)
+- [A cancel behind an open gap was dropped with its connection](fix/fix-cancel-behind-open-gap.md)
 - [FIX cancels that never ran](fix/fix-cancels-that-never-ran.md)
 - [A FIX order for a bond future traded the bond](fix/fix-cfi-code-of-derivative.md)
 - [The FIX gateway accepted a database that had lost transactions](fix/fix-damaged-database-log.md)
@@ -142,6 +143,7 @@
 - [The wait for the site did not count towards the age of a FIX order](fix/fix-order-ages-at-its-site.md)
 - [The gateway dropped its own cancel](fix/fix-own-cancel-dropped.md)
 - [A trader's pending replace escaped a mass cancel](fix/fix-pending-replace-escapes-mass-cancel.md)
+- [The answer to a quote from a partition's first second waits for the heal](fix/fix-quote-answer-waits-for-heal.md)
 - [A QuoteCancel was acknowledged while a rejected quote was live](fix/fix-quote-cancel-overtakes-rejected-quote.md)
 - [A quote traded after its cancel or its rejected replacement](fix/fix-quote-trades-after-cancel.md)
 - [A live quote's answer waited for a partition to heal](fix/fix-quote-waits-for-overtaking-cancel.md)

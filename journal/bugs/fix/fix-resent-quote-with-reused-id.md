@@ -9,5 +9,7 @@ resent with PossResend got no answer, and the previous price stayed live.
 So does the resend of a quote that release 0.6.0 stored. TransactTime is left out, because applications renew it.
 
 **Limit.** A resend whose QuoteID and terms both equal those of an earlier message cannot be told from its repeat. A dealer who uses PossResend needs unique QuoteIDs.
+Such a resend first got no answer at all. It now changes nothing, and gets a BusinessMessageReject with `REQUEST_ID_REUSED`. Repeating the earlier answer would be wrong
+if the message is new: "cancelled" while a later quote is live. Running it would end later quotes if it is a repeat. `RepeatedCancelAndQuoteTest` covers both types.
 
 **Test.** `UnknownResendTest.aQuoteWithAReusedIdAndOtherTermsIsNoRepeat`.

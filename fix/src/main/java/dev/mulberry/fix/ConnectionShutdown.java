@@ -33,12 +33,18 @@ final class ConnectionShutdown {
         this.areRequestsAcknowledged = areRequestsAcknowledged;
     }
 
-    /** Runs {@code closeAction} after the input so far. Returns false if the input had ended before. Thread-safe. */
-    boolean endInput(Runnable closeAction) {
+    /**
+     * Runs {@code finalInputStep} after the input so far, and then {@code closeAction}. Returns false if the input had
+     * ended before. Thread-safe.
+     */
+    boolean endInput(Runnable finalInputStep, Runnable closeAction) {
         if (inputEnded.getAndSet(true) || isDisconnected()) {
             return false;
         }
-        inputSteps.addStep(() -> runAfterAcknowledgements(CompletableFuture.allOf(), closeAction));
+        inputSteps.addStep(() -> {
+            finalInputStep.run();
+            runAfterAcknowledgements(CompletableFuture.allOf(), closeAction);
+        });
         Future<?> timeout = scheduleStep(closeAction, CLOSE_TIMEOUT);
         var _ = disconnected.thenRun(() -> timeout.cancel(false));
         return true;

@@ -191,9 +191,21 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
         context.commit().deferOutput(channel::close);
     }
 
+    @Override
+    public void disconnectAfterAcknowledgements() {
+        scheduleVenueClose();
+        shutdown.runAfterAcknowledgements(CompletableFuture.allOf(), this::disconnect);
+    }
+
+    private void endSessionInput() {
+        if (session != null) {
+            session.endInput();
+        }
+    }
+
     /** Called on any thread. */
     private void closeAfterInput(Runnable closeAction) {
-        if (shutdown.endInput(closeAction)) {
+        if (shutdown.endInput(this::endSessionInput, closeAction)) {
             runAheadOfSteps(this::scheduleVenueClose);
         }
     }

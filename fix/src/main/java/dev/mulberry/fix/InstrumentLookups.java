@@ -29,9 +29,6 @@ final class InstrumentLookups {
     /** A message with more symbols is refused, whatever its type. */
     private static final int MAX_SYMBOL_COUNT = 256;
 
-    private static final Set<String> CANCEL_TYPES =
-            Set.of(MsgType.ORDER_CANCEL_REQUEST, MsgType.ORDER_MASS_CANCEL_REQUEST, MsgType.QUOTE_CANCEL);
-
     private final GatewayContext context;
     private final CompletableFuture<Session> venueSession;
     private final Predicate<String> isOrderAccepted;
@@ -54,7 +51,7 @@ final class InstrumentLookups {
             return venueSession;
         }
         String type = message.getType();
-        if (CANCEL_TYPES.contains(type)) {
+        if (message.isCancel()) {
             CompletableFuture<Boolean> lookup;
             while ((lookup = lookupsWithoutDeadline.poll()) != null) {
                 var _ = lookup.completeOnTimeout(false, MAX_CANCEL_DELAY_SECONDS, TimeUnit.SECONDS);
@@ -77,9 +74,8 @@ final class InstrumentLookups {
             if (!dealer && type.equals(MsgType.ORDER_CANCEL_REPLACE_REQUEST)) {
                 instruments = instruments.thenCompose(_ -> lookUpReplaceDetails(venue, symbols, message));
             }
-            CompletableFuture<Void> awaited = instruments.isDone() || CANCEL_TYPES.contains(type)
-                    ? instruments
-                    : makeAbandonable(instruments, message);
+            CompletableFuture<Void> awaited =
+                    instruments.isDone() || message.isCancel() ? instruments : makeAbandonable(instruments, message);
             return dealer && (type.equals(MsgType.QUOTE) || type.equals(MsgType.MASS_QUOTE))
                     ? awaited.thenCompose(_ -> makeOptional(lookUpAll(symbols, symbol -> lookUpDetails(venue, symbol))))
                     : awaited;

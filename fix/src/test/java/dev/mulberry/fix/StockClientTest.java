@@ -214,6 +214,7 @@ class StockClientTest {
 
         dealer.sendMessage("S", "97=Y|117=resent|133=100|135=900|" + bond);
 
+        dealer.expectMessage("35=j|379=resent");
         assertThat(readBook()).isEqualTo("[101] [300]");
     }
 

@@ -45,6 +45,7 @@ public final class InboundMessage extends InboundFields {
     private volatile boolean lookupAbandoned;
     private boolean firstSentOnThisConnection;
     private boolean sequenceSkipped;
+    private boolean outOfSequence;
 
     private InboundMessage(String text, Instant arrivalTime, Message message, @Nullable Violation violation) {
         super(message);
@@ -159,6 +160,22 @@ public final class InboundMessage extends InboundFields {
         sequenceSkipped = true;
     }
 
+    /** Records that the gap before this message is still open. A cancel then runs, and a replace is refused. */
+    public void markOutOfSequence() {
+        outOfSequence = true;
+    }
+
+    public boolean isOutOfSequence() {
+        return outOfSequence;
+    }
+
+    public boolean isCancel() {
+        return switch (getType()) {
+            case MsgType.ORDER_CANCEL_REQUEST, MsgType.ORDER_MASS_CANCEL_REQUEST, MsgType.QUOTE_CANCEL -> true;
+            default -> false;
+        };
+    }
+
     public void recordAbandonedLookup() {
         lookupAbandoned = true;
     }
@@ -201,6 +218,11 @@ public final class InboundMessage extends InboundFields {
             throw new RequestRefusal(
                     Reason.INVALID_ARGUMENT,
                     "a SequenceReset skipped MsgSeqNum " + sequence + ", so the price may be stale");
+        }
+        if (outOfSequence) {
+            throw new RequestRefusal(
+                    Reason.INVALID_ARGUMENT,
+                    "the gap before MsgSeqNum " + sequence + " was not closed, so the price may be stale");
         }
         Duration ageAtArrival = computeResendDelay();
         requireAgeWithin("OrigSendingTime", ageAtArrival, maxAge);

@@ -1,9 +1,11 @@
 package dev.mulberry.fix.order;
 
 import dev.mulberry.fix.message.InboundFields;
+import dev.mulberry.fix.message.InboundMessage;
 import dev.mulberry.fix.message.OutboundFields;
 import dev.mulberry.fix.message.OutboundMessage;
 import dev.mulberry.fix.message.RequestRefusal;
+import dev.mulberry.protocol.Reason;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -85,6 +87,19 @@ final class QuoteAnswers {
         return Optional.of(answer.setRoute(batch.route())
                 .set(QuoteID.FIELD, batch.quoteId())
                 .set(Text.FIELD, text));
+    }
+
+    /**
+     * Answers a PossResend that equals an earlier message. The earlier answer would be wrong if the dealer has reused
+     * the QuoteID for a new message.
+     */
+    static OutboundMessage rejectRepeat(InboundMessage message) {
+        return OutboundMessage.createBusinessReject(
+                        message,
+                        BusinessRejectReason.OTHER,
+                        Reason.REQUEST_ID_REUSED + ": this PossResend equals an earlier message with its QuoteID, and"
+                                + " changed no quote; to run it, send it without PossResend")
+                .set(BusinessRejectRefID.FIELD, message.getText(QuoteID.FIELD));
     }
 
     private static OutboundMessage acknowledgeMassQuote(

@@ -10,6 +10,7 @@ import dev.mulberry.fix.order.FixRequest.Kind;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Side;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
@@ -79,10 +80,14 @@ final class QuoteTranslator {
     }
 
     void onMessage(InboundMessage message) {
+        if (isCancel(message) && !claimCancel(message)) {
+            return;
+        }
         // Dealers reuse QuoteIDs, so only PossResend makes one a repeat.
         String repeatKey = formatRepeatKey(message);
         if (orders.findRequest(repeatKey).isPresent()) {
             if (message.getHeader().isFlagSet(PossResend.FIELD)) {
+                output.accept(QuoteAnswers.rejectRepeat(message));
                 return;
             }
             repeatKey = "";
@@ -93,6 +98,23 @@ final class QuoteTranslator {
             QuoteAnswers.answerBatch(QuoteBatch.of(message, List.of()), refusal, "")
                     .ifPresent(output);
         }
+    }
+
+    /**
+     * Returns false for the PossDup of a QuoteCancel that ran out of sequence. That copy has an answer, and a second
+     * run would end the postings that other sessions have placed since.
+     */
+    private boolean claimCancel(InboundMessage cancel) {
+        Instant firstSendingTime =
+                cancel.getOriginalSendingTime() != null ? cancel.getOriginalSendingTime() : cancel.getSendingTime();
+        String key = formatRepeatKey(cancel) + Framing.SOH + cancel.getSequence() + Framing.SOH + firstSendingTime;
+        if (orders.findRequest(key).isPresent()) {
+            return !cancel.isPossibleRepeat();
+        }
+        if (cancel.isOutOfSequence()) {
+            venue.storeRefusal(key, 0, new RequestRefusal(Reason.REQUEST_ID_REUSED, "the QuoteCancel has run"));
+        }
+        return true;
     }
 
     /** A message repeats only one with the same QuoteID, symbols and terms. No ClOrdID can contain the delimiter. */

@@ -107,7 +107,10 @@ final class RequestTranslator {
         try {
             translateRequest(clOrdId, message);
         } catch (RequestRefusal refusal) {
-            venue.storeRefusal(clOrdId, findReplacedOrderId(message), refusal);
+            // The gap may hold the replace that OrigClOrdID names, so the cancel's resend must be evaluated again.
+            if (!(message.isCancel() && message.isOutOfSequence())) {
+                venue.storeRefusal(clOrdId, findReplacedOrderId(message), refusal);
+            }
             throw refusal;
         }
     }

@@ -3,25 +3,34 @@ package dev.mulberry.fix.session;
 import dev.mulberry.fix.loop.MemoryBudget;
 import dev.mulberry.fix.message.InboundMessage;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import quickfix.field.MsgType;
 
 /** The messages that arrived ahead of a gap in the client's sequence numbers, and the resend that is awaited. */
 final class InboundGap {
     static final int MAX_MESSAGE_COUNT = 20_000;
 
     /** Stands for a message that was acted on when it arrived. Only its sequence number remains to be consumed. */
-    static final QueuedMessage PROCESSED = new QueuedMessage("", Instant.EPOCH, /* lookupAbandoned= */ false);
+    static final QueuedMessage PROCESSED = new QueuedMessage(
+            "", Instant.EPOCH, /* lookupAbandoned= */ false, /* cancel= */ false, /* replace= */ false);
 
     private static final int ENTRY_OVERHEAD_BYTES = 96;
 
     /** A message as text, which takes far less memory than its parsed form. */
-    record QueuedMessage(String text, Instant arrivalTime, boolean lookupAbandoned) {
+    record QueuedMessage(String text, Instant arrivalTime, boolean lookupAbandoned, boolean cancel, boolean replace) {
         static QueuedMessage of(InboundMessage message) {
-            return new QueuedMessage(message.getRawText(), message.getArrivalTime(), message.isLookupAbandoned());
+            return new QueuedMessage(
+                    message.getRawText(),
+                    message.getArrivalTime(),
+                    message.isLookupAbandoned(),
+                    message.isCancel(),
+                    message.getType().equals(MsgType.ORDER_CANCEL_REPLACE_REQUEST));
         }
 
         InboundMessage parseMessage() {
@@ -98,6 +107,22 @@ final class InboundGap {
         Map.Entry<Integer, QueuedMessage> first = messagesBySequence.pollFirstEntry();
         memory.releaseBytes(ENTRY_OVERHEAD_BYTES + first.getValue().text().length());
         return first;
+    }
+
+    /**
+     * Returns the queued cancels in sequence, with the replaces that their OrigClOrdID can name. Each becomes {@link
+     * #PROCESSED}, so the gap stays open.
+     */
+    List<QueuedMessage> takeCancels() {
+        List<QueuedMessage> cancels = new ArrayList<>();
+        for (Map.Entry<Integer, QueuedMessage> entry :
+                messagesBySequence.descendingMap().entrySet()) {
+            if (entry.getValue().cancel() || (entry.getValue().replace() && !cancels.isEmpty())) {
+                memory.releaseBytes(entry.getValue().text().length());
+                cancels.add(entry.setValue(PROCESSED));
+            }
+        }
+        return cancels.reversed();
     }
 
     /** Counts one second, and returns for how many the gap has stayed at {@code expectedSequence}. */

@@ -10,7 +10,9 @@ import dev.mulberry.protocol.Reason;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quickfix.MessageUtils;
@@ -39,7 +41,7 @@ public final class SessionLayer {
     public interface Listener {
         void writeMessage(String text);
 
-        /** Receives each valid application message once, in sequence. */
+        /** Receives each valid application message once, in sequence unless it is marked otherwise. */
         void onApplicationMessage(InboundMessage message);
 
         /** A resend has been queued, whose gap fills replace the messages that are not stored. */
@@ -52,6 +54,9 @@ public final class SessionLayer {
         void onProgress();
 
         void disconnect();
+
+        /** Disconnects once the venue has acknowledged the session's requests, or after a timeout. */
+        void disconnectAfterAcknowledgements();
     }
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SessionLayer.class);
@@ -93,6 +98,7 @@ public final class SessionLayer {
     private int logoutSequence;
 
     private boolean logoutSent;
+    private boolean inputEnded;
 
     /** The MsgSeqNum of the gateway's Logon. */
     private int logonSequence;
@@ -118,6 +124,7 @@ public final class SessionLayer {
     /** Answers a Logon that has passed all checks of {@link LogonRequest}. */
     public void acceptLogon(LogonRequest logon) {
         logEvent("logged on with MsgSeqNum " + logon.getSequence() + (logon.resetsSequences() ? " and a reset" : ""));
+        List<InboundGap.QueuedMessage> queuedCancels = gap.takeCancels();
         if (logon.resetsSequences()) {
             messages.resetSequences();
             gap.clear();
@@ -142,6 +149,7 @@ public final class SessionLayer {
             messages.setNextInboundSequence(logon.getSequence() + 1);
         }
         padOutboundSequence(logonSequence + skippedCount);
+        queuedCancels.forEach(this::dispatchQueuedCancel);
     }
 
     /** Consumes one message. The returned task consumes the queued ones that are in sequence after it, and must run next. */
@@ -158,7 +166,7 @@ public final class SessionLayer {
             }
             rejectMessage(message, fatalViolation);
             logOut(fatalViolation.text());
-        } else if (!logoutSent) {
+        } else if (!logoutSent && !inputEnded) {
             updateClientClock(message);
             sequenceMessage(message);
         }
@@ -202,9 +210,21 @@ public final class SessionLayer {
         return gap.getMessageCount() > 0;
     }
 
+    /**
+     * Runs the cancels behind a gap that this connection can no longer close, and returns whether there were any.
+     * Later messages are ignored. The cancels' MsgSeqNums stay unused, so the next Logon requests them again.
+     */
+    public boolean endInput() {
+        inputEnded = true;
+        List<InboundGap.QueuedMessage> queuedCancels = gap.takeCancels();
+        queuedCancels.forEach(this::dispatchQueuedCancel);
+        return !queuedCancels.isEmpty();
+    }
+
     /** Answers the client's Logout after any resend in progress, and disconnects. */
     public void confirmLogout() {
         if (!logoutSent) {
+            endInput();
             logEvent("logged out");
             sendMessage(beginSessionMessage(MsgType.LOGOUT));
             logoutSent = true;
@@ -214,6 +234,7 @@ public final class SessionLayer {
 
     /** Ends the session at once. No Logout overtakes a resend, because an engine that counts it would skip a message. */
     public void logOut(String reason) {
+        boolean ranCancels = endInput();
         if (!logoutSent) {
             logoutSent = true;
             LOGGER.info("{}: logged out: {}", sessionId, reason);
@@ -221,7 +242,11 @@ public final class SessionLayer {
                 writeMessage(recordMessage(beginSessionMessage(MsgType.LOGOUT).set(Text.FIELD, reason)));
             }
         }
-        listener.disconnect();
+        if (ranCancels) {
+            listener.disconnectAfterAcknowledgements();
+        } else {
+            listener.disconnect();
+        }
     }
 
     /** Keeps reports off the numbers below {@code nextSequence}. Heartbeats do that without a gap for a client that skipped none. */
@@ -367,14 +392,25 @@ public final class SessionLayer {
         }
     }
 
+    /** Reports no progress, which would stop the cancel-on-disconnect delay of a connection that has failed. */
+    private void dispatchQueuedCancel(InboundGap.QueuedMessage queuedCancel) {
+        InboundMessage cancel = queuedCancel.parseMessage();
+        Violation violation = findViolation(cancel);
+        if (violation != null) {
+            rejectMessage(cancel, violation);
+        } else {
+            cancel.markOutOfSequence();
+            listener.onApplicationMessage(cancel);
+        }
+    }
+
     private void processMessage(InboundMessage message) {
         messages.setNextInboundSequence(message.getSequence() + 1);
         dispatchMessage(message);
     }
 
     private void dispatchMessage(InboundMessage message) {
-        Violation violation =
-                message.getViolation() != null ? message.getViolation() : HeaderRules.findMissingOriginalTime(message);
+        Violation violation = findViolation(message);
         if (violation != null) {
             rejectMessage(message, violation);
             return;
@@ -491,6 +527,10 @@ public final class SessionLayer {
         if (loggedEventCount++ < MAX_LOGGED_EVENTS_PER_SECOND) {
             LOGGER.info("{}: {}", sessionId, event);
         }
+    }
+
+    private static @Nullable Violation findViolation(InboundMessage message) {
+        return message.getViolation() != null ? message.getViolation() : HeaderRules.findMissingOriginalTime(message);
     }
 
     private static OutboundMessage beginSessionMessage(String type) {

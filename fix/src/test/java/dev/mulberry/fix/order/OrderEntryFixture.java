@@ -111,6 +111,14 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
         });
     }
 
+    /** Delivers a cancel of any type, or a replace, whose sequence gap is still open. */
+    void receiveRequestOutOfSequence(String type, String fields) {
+        boolean quoteCancel = type.equals("Z");
+        InboundMessage cancel = parseMessage(type, quoteCancel ? fields : fields + "|60=20300102-03:04:05");
+        cancel.markOutOfSequence();
+        runStep(quoteCancel ? () -> orderEntry.onQuoteMessage(cancel) : () -> orderEntry.onOrderMessage(cancel));
+    }
+
     void receiveQuote(String type, String fields) {
         runStep(() -> orderEntry.onQuoteMessage(parseMessage(type, fields)));
     }
@@ -125,6 +133,12 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
         List<Request> requests = List.copyOf(sentRequests);
         sentRequests.clear();
         return requests;
+    }
+
+    List<String> takeAllMessages() {
+        List<String> messages = List.copyOf(sentMessages);
+        sentMessages.clear();
+        return messages;
     }
 
     Duration getLastSentAge() {

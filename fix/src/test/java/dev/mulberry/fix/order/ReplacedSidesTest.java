@@ -1,6 +1,7 @@
 package dev.mulberry.fix.order;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.mulberry.client.model.Amend;
 import dev.mulberry.client.model.Cancel;
@@ -15,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /**
  * A bid of 900 is live, of which sites 1 and 2 hold 300 each. After a later quote's answer, at most its size may trade.
@@ -158,6 +161,21 @@ class ReplacedSidesTest extends OrderEntryTestBase {
 
         session.deliverReport(firstCancel, ReportType.CANCELLED);
         session.expectMessages("117=second|297=0");
+    }
+
+    /** Site 2 was given more of the second bid than its reduced size, so the reduction needs that site. */
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void aQuoteFromThePartitionsFirstSecondIsAnsweredBeforeTheHeal() {
+        replaceFirstQuote(900);
+        session.runTimers(2);
+        Amend reduction = session.takeRequest(Amend.class);
+        assertThat(reduction.quantity()).isEqualTo(600);
+
+        session.deliverReport(reduction, ReportType.AMEND_PENDING);
+        session.runTimers(2);
+
+        assertAll(() -> assertThat(session.takeAllMessages()).anyMatch(message -> message.contains("117=second")));
     }
 
     @Test

@@ -118,11 +118,12 @@ class UnknownResendTest extends OrderEntryTestBase {
         session.deliverReport(session.takeRequest(Post.class), ReportType.POSTED);
         session.receiveQuote(type, POSS_RESEND + fields + "99|134=100");
         session.expectNoRequest();
+        session.expectMessages("117=reused|297=0", "35=j|379=reused");
 
         session.receiveQuote(type, POSS_RESEND + fields + "98|134=100");
 
         session.deliverReport(session.takeRequest(Cancel.class), ReportType.CANCEL_PENDING);
-        session.expectMessages("117=reused|297=0", UNKNOWN + "379=reused");
+        session.expectMessages(UNKNOWN + "379=reused");
     }
 
     @ParameterizedTest

@@ -116,6 +116,10 @@ final class SessionFixture implements SessionLayer.Listener {
         }
     }
 
+    void endInput() {
+        layer.endInput();
+    }
+
     void runSeconds(int secondCount) {
         runSeconds(secondCount, /* inputWaiting= */ false);
     }
@@ -184,6 +188,11 @@ final class SessionFixture implements SessionLayer.Listener {
     @Override
     public void onLogoutRequested() {
         layer.confirmLogout();
+    }
+
+    @Override
+    public void disconnectAfterAcknowledgements() {
+        disconnect();
     }
 
     @Override
