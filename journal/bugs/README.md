@@ -324,6 +324,7 @@
 - [A node with a hung disk stayed ready](storage/hung-disk-readiness.md)
 - [Imports used up the disk space for cancels](storage/imports-exhaust-disk-reserve.md)
 - [An archive on another volume showed incomplete files](storage/incomplete-archive-file.md)
+- [The last events before an idle period were archived late](storage/last-events-before-idle-time-age-late.md)
 - [Old batches replaced newer ones once a read error had ended](storage/log-readable-again.md)
 - [A missing history file passed for retention](storage/missing-oldest-history-file.md)
 - [A file that the quarantine could not take stopped every start](storage/quarantine-copy-blocks-start.md)

@@ -185,6 +185,7 @@ final class EntryProcessor {
                 && header.blockLength() >= EntryHeaderDecoder.BLOCK_LENGTH) {
             applyLeaderObservations();
         }
+        state.frontierSamples().recordIdleFrontier(header.version());
         state.requests().beginEntry();
         budget.beginEntry();
         prefetcher.beginEntry(entry, offset, length);

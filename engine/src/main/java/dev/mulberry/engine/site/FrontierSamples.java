@@ -1,5 +1,6 @@
 package dev.mulberry.engine.site;
 
+import dev.mulberry.clock.HybridTimestamp;
 import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.SmallTable;
 import dev.mulberry.engine.state.StateStore;
@@ -12,6 +13,7 @@ import dev.mulberry.engine.state.StateStore;
  */
 public final class FrontierSamples {
     private static final int FIRST_RULES_VERSION = 5;
+    private static final int IDLE_SAMPLE_RULES_VERSION = 6;
     private static final int MAX_SAMPLE_COUNT = 256;
     private static final long SAMPLE_INTERVAL_NANOS = 250 * ShardClock.NANOS_PER_MILLI;
     private static final int STABLE_SINCE = 0;
@@ -29,6 +31,9 @@ public final class FrontierSamples {
 
     private final Scalar pendingIndex;
 
+    /** The wall time of the previous entry, by which everything that this shard knows had happened. */
+    private final Scalar previousWallNanos;
+
     public FrontierSamples(
             StateStore store, ShardClock clock, OriginLogs logs, Membership membership, int localSite, int siteCount) {
         this.clock = clock;
@@ -40,6 +45,24 @@ public final class FrontierSamples {
         sampleCount = store.createScalar("frontierSamples.sampleCount");
         pendingFrontier = store.createScalar("frontierSamples.pendingFrontier");
         pendingIndex = store.createScalar("frontierSamples.pendingIndex");
+        previousWallNanos = store.createScalar("frontierSamples.previousWallNanos");
+    }
+
+    /** Runs at the start of each entry. Without it, the last events before an idle period would age only from its end. */
+    public void recordIdleFrontier(int rulesVersion) {
+        if (rulesVersion < IDLE_SAMPLE_RULES_VERSION) {
+            return;
+        }
+        int count = (int) sampleCount.get();
+        if (clock.getWallNanos() - clock.getLastTimestamp() >= SAMPLE_INTERVAL_NANOS
+                && previousWallNanos.get() != HybridTimestamp.UNSTAMPED
+                && pendingFrontier.get() == 0
+                && isConfirmed(logs.getLastIndex(localSite))
+                && count > 0
+                && membership.computeFrontier() > samples.get(count - 1, FRONTIER)) {
+            appendSample(Math.max(clock.getLastTimestamp(), previousWallNanos.get()), membership.computeFrontier());
+        }
+        previousWallNanos.set(clock.getWallNanos());
     }
 
     /** Runs at the end of each entry. */
@@ -54,9 +77,8 @@ public final class FrontierSamples {
             pendingFrontier.set(Math.max(1, membership.computeFrontier()));
             pendingIndex.set(logs.getLastIndex(localSite));
         }
-        if (pendingFrontier.get() != 0
-                && (!needsConfirmation || logs.getConfirmedIndex(localSite) >= pendingIndex.get())) {
-            appendSample(pendingFrontier.get());
+        if (pendingFrontier.get() != 0 && isConfirmed(pendingIndex.get())) {
+            appendSample(clock.getLastTimestamp(), pendingFrontier.get());
             pendingFrontier.set(0);
         }
     }
@@ -73,7 +95,11 @@ public final class FrontierSamples {
         return Math.min(timestamp, samples.get(row, FRONTIER));
     }
 
-    private void appendSample(long frontier) {
+    private boolean isConfirmed(long index) {
+        return !needsConfirmation || logs.getConfirmedIndex(localSite) >= index;
+    }
+
+    private void appendSample(long stableSince, long frontier) {
         int count = (int) sampleCount.get();
         if (count == MAX_SAMPLE_COUNT) {
             count--;
@@ -81,7 +107,7 @@ public final class FrontierSamples {
                 setSample(row, samples.get(row + 1, STABLE_SINCE), samples.get(row + 1, FRONTIER));
             }
         }
-        setSample(count, clock.getLastTimestamp(), frontier);
+        setSample(count, stableSince, frontier);
         sampleCount.set(count + 1L);
     }
 
