@@ -1,9 +1,10 @@
 package dev.mulberry.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
+import dev.mulberry.client.model.PostingQuota;
 import dev.mulberry.client.model.Report;
+import dev.mulberry.client.session.Queries;
 import dev.mulberry.client.session.ResumeToken;
 import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.engine.event.EventType;
@@ -19,8 +20,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A fill is stamped before its dealer logs on at site a, which commits that fill only after the logon. */
 class LateImportScenarioTest extends Scenario {
@@ -69,16 +68,15 @@ class LateImportScenarioTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "a late stream cuts the local log by timestamp, which is the time of the proposal and not of the commit",
-            withExceptions = MultipleFailuresError.class)
-    void streamDeliversAFillThatWasProposedBeforeTheOutageAndCommittedAfterTheLogon() {
+    void fillThatWasInFlightAtTheOutageReachesAResumedSessionAndTheReadsOfANewOne() {
         startCluster();
         postOffer(connectDealer("b"), 900);
         SimulatedClient trader = connectTrader("a");
         assertThat(buyLocally(trader, 1)).isEqualTo(1);
+        SessionDriver earlierSession = new SessionDriver(simulation.getCluster(), 0, "dealer-1", SessionListener.NONE);
         runForMillis(1000);
+        ResumeToken token = earlierSession.getResumeToken();
+        earlierSession.close();
         int leaderId = awaitLeader("a").getId();
         Fault acknowledgementOutage = dropMessages(message ->
                 message.getSchemaId() == RaftGroup.SCHEMA_ID && Address.getNodeId(message.destination()) == leaderId);
@@ -88,15 +86,18 @@ class LateImportScenarioTest extends Scenario {
         runForMillis(3000);
         assertThat(listEvents("a", EventType.FILL)).hasSize(1);
 
-        SessionDriver session =
-                new SessionDriver(simulation.getCluster(), 0, "dealer-1", listener, ResumeToken.PRESENT);
+        SessionDriver resumedSession = new SessionDriver(simulation.getCluster(), 0, "dealer-1", listener, token);
+        SessionDriver session = new SessionDriver(simulation.getCluster(), 0, "dealer-1", SessionListener.NONE);
         runForMillis(2100);
         acknowledgementOutage.heal();
         outage.heal();
         runForMillis(5000);
 
         assertThat(listEvents("a", EventType.FILL)).hasSize(2);
-        assertThat(session.getResumeToken().getStartedShardMask()).isOne();
-        assertAll(() -> assertThat(reports).extracting(Report::quantity).containsExactly(2L));
+        assertThat(resumedSession.getResumeToken().getStartedShardMask()).isOne();
+        assertThat(reports).extracting(Report::quantity).containsExactly(2L);
+        assertThat(simulation.awaitResult(session.sendQuery(Queries.readQuota(getInstrument()))))
+                .extracting(PostingQuota::filled)
+                .containsExactly(3L);
     }
 }
