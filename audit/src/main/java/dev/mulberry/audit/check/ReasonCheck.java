@@ -15,7 +15,9 @@ import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.TimeInForce;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -28,6 +30,8 @@ final class ReasonCheck {
     private final Findings findings;
     private final Set<Long> cancelTargetIds = new HashSet<>();
     private final Set<Integer> massCancelledInstrumentIds = new HashSet<>();
+    private final Set<Long> retiredSitePostingIds = new HashSet<>();
+    private final Map<Long, Long> minAmendQuantityByTargetId = new HashMap<>();
     private final Closes closes;
 
     ReasonCheck(ShardRecord shard, Set<Integer> haltedInstrumentIds, Closes closes, Findings findings) {
@@ -43,6 +47,10 @@ final class ReasonCheck {
                 cancelTargetIds.add(cancel.targetRequestId());
             } else if (trace.getRequest() instanceof MassCancel massCancel) {
                 massCancelledInstrumentIds.add(getInstrumentId(massCancel));
+            } else if (trace.getRequest() instanceof Post post && wasSentToRetiredSite(trace)) {
+                retiredSitePostingIds.add(post.requestId());
+            } else if (trace.getRequest() instanceof Amend amend && amend.quantity() != Protocol.UNCHANGED) {
+                minAmendQuantityByTargetId.merge(amend.targetRequestId(), amend.quantity(), Math::min);
             }
         }
         traces.forEach(this::checkTrace);
@@ -77,7 +85,7 @@ final class ReasonCheck {
                         || cancelTargetIds.contains(request.requestId())
                         || massCancelledInstrumentIds.contains(getInstrumentId(request))
                         || massCancelledInstrumentIds.contains(Protocol.ALL_INSTRUMENTS);
-            case SITE_RETIRED -> trace.copies().stream().anyMatch(copy -> shard.wasRetired(copy.site()));
+            case SITE_RETIRED -> wasSentToRetiredSite(trace) || mayUndoReductionOfRetiredHome(request);
             // These have rules of their own.
             case RATE_LIMIT, QUANTITY_LIMIT, HISTORY_LOST -> true;
             case REQUEST_EXPIRED -> shard.incidents().expiryWallNanosById().containsKey(request.requestId());
@@ -92,6 +100,17 @@ final class ReasonCheck {
             default -> false;
         };
         findings.verifyRule(Rule.REFUSAL_REASON_IS_POSSIBLE, isPossible, () -> reason + " answers " + trace);
+    }
+
+    private boolean wasSentToRetiredSite(RequestTrace trace) {
+        return trace.copies().stream().anyMatch(copy -> shard.wasRetired(copy.site()));
+    }
+
+    /** A retired home's successor rejects a forwarded amend whose quantity exceeds that of a pending reduction. */
+    private boolean mayUndoReductionOfRetiredHome(Request request) {
+        return request instanceof Amend amend
+                && retiredSitePostingIds.contains(amend.targetRequestId())
+                && amend.quantity() > minAmendQuantityByTargetId.getOrDefault(amend.targetRequestId(), Long.MAX_VALUE);
     }
 
     /** The survivor that expires a retired site's order may know the price of a fill instead of the limit. */
