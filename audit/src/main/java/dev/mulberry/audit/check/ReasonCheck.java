@@ -14,9 +14,11 @@ import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.TimeInForce;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -31,7 +33,7 @@ final class ReasonCheck {
     private final Set<Long> cancelTargetIds = new HashSet<>();
     private final Set<Integer> massCancelledInstrumentIds = new HashSet<>();
     private final Set<Long> retiredSitePostingIds = new HashSet<>();
-    private final Map<Long, Long> minAmendQuantityByTargetId = new HashMap<>();
+    private final Map<Long, List<RequestTrace>> quantityAmendsByTargetId = new HashMap<>();
     private final Closes closes;
 
     ReasonCheck(ShardRecord shard, Set<Integer> haltedInstrumentIds, Closes closes, Findings findings) {
@@ -50,7 +52,9 @@ final class ReasonCheck {
             } else if (trace.getRequest() instanceof Post post && wasSentToRetiredSite(trace)) {
                 retiredSitePostingIds.add(post.requestId());
             } else if (trace.getRequest() instanceof Amend amend && amend.quantity() != Protocol.UNCHANGED) {
-                minAmendQuantityByTargetId.merge(amend.targetRequestId(), amend.quantity(), Math::min);
+                quantityAmendsByTargetId
+                        .computeIfAbsent(amend.targetRequestId(), _ -> new ArrayList<>())
+                        .add(trace);
             }
         }
         traces.forEach(this::checkTrace);
@@ -85,7 +89,7 @@ final class ReasonCheck {
                         || cancelTargetIds.contains(request.requestId())
                         || massCancelledInstrumentIds.contains(getInstrumentId(request))
                         || massCancelledInstrumentIds.contains(Protocol.ALL_INSTRUMENTS);
-            case SITE_RETIRED -> wasSentToRetiredSite(trace) || mayUndoReductionOfRetiredHome(request);
+            case SITE_RETIRED -> wasSentToRetiredSite(trace) || undoesReductionOfRetiredHome(trace);
             // These have rules of their own.
             case RATE_LIMIT, QUANTITY_LIMIT, HISTORY_LOST -> true;
             case REQUEST_EXPIRED -> shard.incidents().expiryWallNanosById().containsKey(request.requestId());
@@ -107,10 +111,25 @@ final class ReasonCheck {
     }
 
     /** A retired home's successor rejects a forwarded amend whose quantity exceeds that of a pending reduction. */
-    private boolean mayUndoReductionOfRetiredHome(Request request) {
-        return request instanceof Amend amend
-                && retiredSitePostingIds.contains(amend.targetRequestId())
-                && amend.quantity() > minAmendQuantityByTargetId.getOrDefault(amend.targetRequestId(), Long.MAX_VALUE);
+    private boolean undoesReductionOfRetiredHome(RequestTrace trace) {
+        if (!(trace.getRequest() instanceof Amend amend)
+                || !retiredSitePostingIds.contains(amend.targetRequestId())
+                || trace.getAnswers().isEmpty()) {
+            return false;
+        }
+        Received rejection = trace.getAnswers().getLast();
+        return quantityAmendsByTargetId.getOrDefault(amend.targetRequestId(), List.of()).stream()
+                .anyMatch(other ->
+                        ((Amend) other.getRequest()).quantity() < amend.quantity() && isPendingAt(other, rejection));
+    }
+
+    private boolean isPendingAt(RequestTrace trace, Received other) {
+        return trace.getFirstCopy().wallNanos() <= other.wallNanos()
+                && trace.getAnswers().stream()
+                        .map(Received::report)
+                        .noneMatch(report -> report.terminal()
+                                && !shard.isVoid(report.eventId())
+                                && report.timestamp() < other.report().timestamp());
     }
 
     /** The survivor that expires a retired site's order may know the price of a fill instead of the limit. */

@@ -21,11 +21,15 @@ class ReasonCheckTest extends CheckFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"2, 40, true", "2, 60, false", "0, 40, false"})
+    @CsvSource({"2, 40, false, true", "2, 40, true, false", "2, 60, false, false", "0, 40, false, false"})
     void acceptsSiteRetiredOnlyForAnAmendThatUndoesAReductionAtARetiredHome(
-            int home, long reducedQuantity, boolean expectedPossible) {
+            int home, long reducedQuantity, boolean isReductionFinal, boolean expectedPossible) {
         Post post = builder.addPosting(home, 100);
-        builder.sendRequest(builder.dealer, home, Amend.ofQuantity(++builder.nowNanos, post, reducedQuantity));
+        if (isReductionFinal) {
+            builder.addAmend(home, post, reducedQuantity, reducedQuantity);
+        } else {
+            builder.sendRequest(builder.dealer, home, Amend.ofQuantity(++builder.nowNanos, post, reducedQuantity));
+        }
         builder.retireSite(
                 builder.addUnshippedOrderReport(SITE_C, builder.sendOrder(SITE_C, 5), ReportType.RESTING, 0));
         Amend amend = builder.sendRequest(builder.dealer, SITE_B, Amend.ofQuantity(++builder.nowNanos, post, 50));

@@ -281,6 +281,7 @@ public final class SessionChecker implements SessionListener {
         // Only rules version 5 refuses the resend of an evicted mass cancel id.
         boolean mayRefuseCancel = reason == Reason.SITE_RETIRED
                 || (reason == Reason.OUTCOME_UNKNOWN
+                        && logs.hasEventsOfEarlierRules()
                         && detail.contains("older than the mass cancels that the shard remembers"))
                 || Stream.of(Reason.SITE_RETIRED.name(), "has already run", "the session is closed")
                         .anyMatch(detail::contains);

@@ -94,6 +94,7 @@ class LateImportScenarioTest extends Scenario {
         runForMillis(5000);
 
         assertThat(listEvents("a", EventType.FILL)).hasSize(2);
+        assertThat(session.getResumeToken().getStartedShardMask()).isOne();
         assertThat(resumedSession.getResumeToken().getStartedShardMask()).isOne();
         assertThat(reports).extracting(Report::quantity).containsExactly(2L);
         assertThat(simulation.awaitResult(session.sendQuery(Queries.readQuota(getInstrument()))))
