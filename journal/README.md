@@ -65,6 +65,7 @@ describes its own time. The [manual](../README.md#documentation) describes today
 | [How is history followed?](decisions/event-subscription.md) | The client reads stable pages | Yes |
 | **The order path** | | |
 | [When does a loop send and propose?](decisions/pacing.md) | At paced intervals, in a pipeline of stages | Yes |
+| [How are the threads of a node scheduled?](decisions/loop-scheduling.md) | No loop spins, and a busy gateway loop coalesces its input | Yes |
 | [What does a shard loop do first?](decisions/apply-scheduling.md) | Raft, then the entries that clients await | Yes |
 | [When do followers apply?](decisions/deferred-apply.md) | In rounds | Yes |
 | [Who owns the sockets?](decisions/peer-transport.md) | The loops, with TLS in per-thread buffers | Yes |

@@ -258,7 +258,6 @@ public final class ServerProcess {
         Posix.shortenAllTimeSlices();
         server.getLoops().assignCpus(chooseCpus());
         server.getLogWriter().assignCpus(configuration.cpus().logWriterCpus());
-        server.getLoops().setBatchInterval(configuration.resources().batchInterval());
         server.getNode().getContext().setWarmingUp(false);
     }
 

@@ -10,7 +10,6 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -156,7 +155,6 @@ final class ConfigurationReader {
                 Duration.ofHours(section.getInt("history_retention_hours", 0, 0, 876_000)),
                 section.getBoolean("compress_history", false),
                 Duration.ofSeconds(section.getInt("max_warm_up_seconds", canWarmUp ? 60 : 0, 0, 600)),
-                Duration.of(section.getInt("batch_interval_micros", 0, 0, 10_000), ChronoUnit.MICROS),
                 section.getStrings("jvm_options"));
     }
 

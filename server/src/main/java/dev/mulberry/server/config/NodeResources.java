@@ -24,7 +24,6 @@ public record NodeResources(
         Duration historyRetention,
         boolean compressHistory,
         Duration maxWarmUpTime,
-        Duration batchInterval,
         List<String> extraJvmOptions) {
     static final int MAX_LOOP_COUNT = 16;
     static final int MIN_BACKGROUND_APPLY_CORE_COUNT = 3;

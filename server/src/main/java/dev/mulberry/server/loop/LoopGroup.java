@@ -7,7 +7,6 @@ import dev.mulberry.node.runtime.LoopRole;
 import dev.mulberry.server.config.CpuAssignment;
 import dev.mulberry.server.os.CpuAffinity;
 import io.netty.channel.IoHandlerFactory;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -68,15 +67,6 @@ public final class LoopGroup {
             int cpu = loopCpus.get(index);
             thread.execute(() -> thread.dedicateCpu(cpu));
         }
-    }
-
-    /**
-     * Makes each loop start at most one iteration per {@code interval}. At 300,000 orders/s on one site, 450 µs saved unpaced loops a third of
-     * the CPU and over half of the packets. It is off by default because it adds three intervals to the median latency; use it
-     * where CPU or packets are scarce. See journal/measurements/one-site-throughput.md.
-     */
-    public void setBatchInterval(Duration interval) {
-        threads.forEach(thread -> thread.execute(() -> thread.setBatchIntervalNanos(interval.toNanos())));
     }
 
     /** Stops the threads and closes their connections. Call once. */

@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>An iteration waits in one epoll call, delivers the input of sockets, rings and background tasks, polls the loop,
  * and then flushes: one wake-up for each loop that was sent to and is blocked, and one write for each connection.
- * A loop with a CPU of its own polls instead of waiting while its node is busy.
+ * No loop spins. A gateway loop with frequent input first sleeps as its {@link InputCoalescer} says.
  *
  * <p>Only {@link #wake}, {@link #execute} and {@link #getTimings} may be called from other threads.
  */
@@ -48,12 +48,6 @@ public final class LoopThread implements LoopContext, Transport {
     private static final long NO_WAIT = -1;
 
     private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-    /** Leaves the core to its other hardware thread for a microsecond or two between epoll calls. */
-    private static final int PAUSES_PER_SPIN = 40;
-
-    /** A wake-up costs a virtual machine 30 µs, which a node that is busier than this cannot spare. */
-    private static final double MIN_SPINNING_BUSY_SHARE = 0.65;
 
     /**
      * The busy shares of a gateway loop between which load pressure rises from 0 to 1. Its cost per request falls little with
@@ -82,6 +76,7 @@ public final class LoopThread implements LoopContext, Transport {
     private BusyShareMeter busyShareMeter = new BusyShareMeter(List.of());
     private BusyShareMeter gatewayMeter = new BusyShareMeter(List.of());
     private final @Nullable SenderThread sender;
+    private final @Nullable InputCoalescer coalescer;
     private @Nullable Loop loop;
     private @Nullable RingLogWriter ringWriter;
     private Transport remoteTransport = (_, _, _, _, _) -> false;
@@ -91,10 +86,6 @@ public final class LoopThread implements LoopContext, Transport {
 
     /** When this iteration received its first input, or 0 while the thread waits. */
     private long busySinceNanos;
-
-    private long batchIntervalNanos;
-
-    private boolean hasOwnCpu;
 
     private volatile boolean wakeRequested;
     private volatile boolean running = true;
@@ -124,6 +115,7 @@ public final class LoopThread implements LoopContext, Transport {
         LoopRole role = Address.getRole(address);
         applyQueue = backgroundApply && role == LoopRole.SHARD ? startQueue.apply("-apply") : backgroundQueue;
         sender = role == LoopRole.GATEWAY ? new SenderThread(name.replace("gateway", "sender")) : null;
+        coalescer = role == LoopRole.GATEWAY ? new InputCoalescer() : null;
         snapshotQueue = role != LoopRole.GATEWAY ? startQueue.apply("-snapshot") : backgroundQueue;
         archiveQueue = role == LoopRole.SHARD ? startQueue.apply("-archive") : backgroundQueue;
     }
@@ -298,17 +290,11 @@ public final class LoopThread implements LoopContext, Transport {
         thread.start();
     }
 
-    /** Moves the thread to {@code cpu}, where it may spin. Call on this thread. */
+    /** Moves the thread to {@code cpu}. Call on this thread. */
     void dedicateCpu(int cpu) {
-        hasOwnCpu = CpuAffinity.restrictCurrentThread(List.of(cpu));
-        if (!hasOwnCpu) {
+        if (!CpuAffinity.restrictCurrentThread(List.of(cpu))) {
             LOGGER.warn("CPU {} is not available to this process, so this loop shares the others", cpu);
         }
-    }
-
-    /** Call on this thread. */
-    void setBatchIntervalNanos(long batchIntervalNanos) {
-        this.batchIntervalNanos = batchIntervalNanos;
     }
 
     void stopThread() throws InterruptedException {
@@ -343,9 +329,7 @@ public final class LoopThread implements LoopContext, Transport {
 
     private void runLoop() {
         try {
-
             Posix.requestPreciseTimers();
-
             long waitNanos = NO_WAIT;
             while (running) {
                 waitNanos = runIteration(waitNanos);
@@ -362,27 +346,10 @@ public final class LoopThread implements LoopContext, Transport {
         }
     }
 
-    private void waitForInput(long waitNanos) {
-        long startNanos = timeSource.getMonotonicNanos();
-        if (hasOwnCpu && (getNodeBusyShare() > MIN_SPINNING_BUSY_SHARE || getLoadPressure() > 0)) {
-            do {
-                eventLoop.runNow();
-                for (int i = 0; i < PAUSES_PER_SPIN && waitNanos != NO_WAIT && !hasInput(); i++) {
-                    Thread.onSpinWait();
-                }
-            } while (!hasInput() && timeSource.getMonotonicNanos() - startNanos < waitNanos);
-        } else {
-            eventLoop.run(waitNanos);
-        }
-    }
-
-    private boolean hasInput() {
-        return busySinceNanos != 0 || wakeRequested;
-    }
-
     /** Returns how long the next iteration may wait. */
     private long runIteration(long waitNanos) {
-        waitForInput(waitNanos);
+        long waitStartNanos = timeSource.getMonotonicNanos();
+        eventLoop.run(waitNanos);
         if (ringWriter != null) {
             // This wakes the loops of a durable batch, so it precedes the reset of this loop's flag.
             ringWriter.pollCompletion();
@@ -407,15 +374,19 @@ public final class LoopThread implements LoopContext, Transport {
         if (hasUnfinishedSends) {
             deadlineNanos = Math.min(deadlineNanos, nowNanos + SEND_CHECK_INTERVAL_NANOS);
         }
-        long busyNanos = nowNanos - busySinceNanos;
-        timings.recordIteration(busyNanos);
+        long startNanos = busySinceNanos;
         busySinceNanos = 0;
-        if (busyNanos < batchIntervalNanos) {
-            LockSupport.parkNanos(batchIntervalNanos - busyNanos);
-            nowNanos = timeSource.getMonotonicNanos();
+        timings.recordIteration(nowNanos - startNanos);
+        if (!inbox.isEmpty()) {
+            return NO_WAIT;
         }
-        return deadlineNanos <= nowNanos || !inbox.isEmpty()
-                ? NO_WAIT
-                : Math.min(deadlineNanos - nowNanos, MAX_WAIT_NANOS);
+        if (coalescer != null) {
+            long sleepEndNanos = Math.min(deadlineNanos, coalescer.computeSleepEndNanos(waitStartNanos, startNanos));
+            if (sleepEndNanos > nowNanos) {
+                LockSupport.parkNanos(sleepEndNanos - nowNanos);
+                nowNanos = timeSource.getMonotonicNanos();
+            }
+        }
+        return deadlineNanos <= nowNanos ? NO_WAIT : Math.min(deadlineNanos - nowNanos, MAX_WAIT_NANOS);
     }
 }

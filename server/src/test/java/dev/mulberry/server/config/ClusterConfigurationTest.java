@@ -56,20 +56,17 @@ class ClusterConfigurationTest {
     @Test
     void appliesTuningSettingsOnlyToTheNodeThatHasThem() throws IOException {
         ClusterConfiguration cluster = readText(ONE_SITE + """
-                batch_interval_micros = 450
                 fast_failure_detection = true
                 log_writer_cpus = [6, 7]
                 background_cpus = [5]
                 """);
 
         NodeConfiguration tunedNode = cluster.getNode("a3");
-        assertThat(tunedNode.resources().batchInterval()).hasNanos(450_000);
         assertThat(tunedNode.resources().getNodeSettings().fastFailureDetection())
                 .isTrue();
         assertThat(tunedNode.cpus().logWriterCpus()).containsExactly(6, 7);
         assertThat(tunedNode.cpus().backgroundCpus()).containsExactly(5);
         NodeConfiguration defaultNode = cluster.getNode("a1");
-        assertThat(defaultNode.resources().batchInterval()).isZero();
         assertThat(defaultNode.resources().getNodeSettings().fastFailureDetection())
                 .isFalse();
         assertThat(defaultNode.cpus().logWriterCpus()).isEmpty();
@@ -110,7 +107,6 @@ class ClusterConfigurationTest {
             [defaults]; peer_port = 70000    | :8: defaults.peer_port must be an integer from 1 to 65535, not 70000
             cores = 3; loop_cpus = [1, 1]    | loop_cpus must list 2 different CPUs
             log_writer_cpus = [-1]           | :7: nodes.a3.log_writer_cpus must be
-            batch_interval_micros = 10001    | batch_interval_micros must be an integer from 0 to 10000, not 10001
             cores 4                          | :7: invalid TOML
             [nodes.d1]; host = 'h'           | node name 'd1' must be a site letter
             [nodes.a4]                       | nodes.a4.host is required
