@@ -28,8 +28,8 @@ import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.engine.legacy.OperatorCutoffs;
-import dev.mulberry.engine.request.Lifecycle;
 import dev.mulberry.engine.request.RequestIntake;
+import dev.mulberry.engine.request.RequestScheduler;
 import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.engine.site.Controls;
 import dev.mulberry.engine.site.InstrumentControls;
@@ -47,16 +47,16 @@ final class ControlCommands {
     private final Controls controls;
     private final EventLog log;
     private final RequestIntake intake;
-    private final Lifecycle lifecycle;
+    private final RequestScheduler scheduler;
     private final EarlyMassCancels earlyMassCancels;
 
-    ControlCommands(ShardState state, EventLog log, RequestIntake intake, Lifecycle lifecycle) {
+    ControlCommands(ShardState state, EventLog log, RequestIntake intake, RequestScheduler scheduler) {
         this.state = state;
         controls = state.controls();
         this.log = log;
         this.intake = intake;
-        this.lifecycle = lifecycle;
-        earlyMassCancels = new EarlyMassCancels(state.withdrawals().getScopes(), lifecycle);
+        this.scheduler = scheduler;
+        earlyMassCancels = new EarlyMassCancels(state.withdrawals().getScopes(), scheduler);
     }
 
     /** Applies the command whose header is at {@code offset}. These are rare, so most allocate their decoder. */
@@ -67,7 +67,7 @@ final class ControlCommands {
                         new EarlyMassCancelCommandDecoder().wrapAndApplyHeader(buffer, offset, header), bodyLength);
             case EarlyCancelCommandDecoder.TEMPLATE_ID -> {
                 earlyCancel.wrapAndApplyHeader(buffer, offset, header);
-                lifecycle.applyEarlyCancel(
+                scheduler.applyEarlyCancel(
                         earlyCancel.accountId(),
                         earlyCancel.requestId(),
                         earlyCancel.instrumentId(),
@@ -137,7 +137,7 @@ final class ControlCommands {
             controls.getUnloggedHalts().addChange(instrumentId);
         }
         if (!halted) {
-            lifecycle.restartScans();
+            scheduler.restartScans();
         }
     }
 
@@ -157,7 +157,7 @@ final class ControlCommands {
         controls.getInstruments().setLotSize(instrumentId, command.lotSize());
         if (command.delisted() != 0) {
             controls.getInstruments().delistInstrument(instrumentId);
-            lifecycle.sweepDelistedRows();
+            scheduler.sweepDelistedRows();
         }
     }
 
@@ -176,7 +176,7 @@ final class ControlCommands {
                 && command.accountId() >= 0
                 && command.wallNanos() > 0
                 && command.operatorSite() < MAX_SITE_COUNT) {
-            lifecycle
+            scheduler
                     .getOperatorCutoffs()
                     .applyCutoff(
                             command.accountId(),
@@ -192,7 +192,7 @@ final class ControlCommands {
                 && command.controlVersion() > controls.getVersion()
                 && command.accountId() >= 0
                 && command.withdrawalId() < 0) {
-            lifecycle
+            scheduler
                     .getOperatorWithdrawals()
                     .applyWithdrawal(command.accountId(), command.cancelPostings() != 0, command.withdrawalId());
         }
@@ -203,7 +203,7 @@ final class ControlCommands {
         if (!isStale(command.controlVersion()) && policy != PolicyKind.SBE_UNKNOWN && policy != PolicyKind.NULL_VAL) {
             controls.setPolicySettings(new PolicySettings(
                     policy, command.disabledFeatures(), command.parkPercent(), command.parkIdleMillis()));
-            lifecycle.restartScans();
+            scheduler.restartScans();
         }
     }
 
@@ -218,7 +218,7 @@ final class ControlCommands {
         boolean reachable = command.reachable() != 0;
         if (isSiteOfThree(site) && site != state.getLocalSite()) {
             if (reachable != state.contacts().isReachable(site)) {
-                lifecycle.restartScans();
+                scheduler.restartScans();
             }
             state.contacts()
                     .updateContact(

@@ -3,7 +3,7 @@ package dev.mulberry.engine;
 import dev.mulberry.engine.ledger.CancelScopes;
 import dev.mulberry.engine.ledger.Request;
 import dev.mulberry.engine.ledger.Withdrawals;
-import dev.mulberry.engine.request.Lifecycle;
+import dev.mulberry.engine.request.RequestScheduler;
 import java.util.List;
 
 /**
@@ -12,31 +12,31 @@ import java.util.List;
  */
 final class EarlyMassCancels {
     private final CancelScopes scopes;
-    private final Lifecycle lifecycle;
+    private final RequestScheduler scheduler;
 
-    EarlyMassCancels(CancelScopes scopes, Lifecycle lifecycle) {
+    EarlyMassCancels(CancelScopes scopes, RequestScheduler scheduler) {
         this.scopes = scopes;
-        this.lifecycle = lifecycle;
+        this.scheduler = scheduler;
     }
 
     boolean needsCopy(PendingMassCancel copy) {
         if (copy.isAccountWithdrawal()) {
-            return lifecycle.getAccountWithdrawals().needsEarlyCopy(copy.accountId(), copy.acceptanceTimestamp());
+            return scheduler.getAccountWithdrawals().needsEarlyCopy(copy.accountId(), copy.acceptanceTimestamp());
         }
         return copy.isOfRules5()
-                ? lifecycle
+                ? scheduler
                         .getRules5MassCancels()
                         .needsEarlyCopy(copy.accountId(), copy.requestId(), copy.instrumentId())
-                : lifecycle.getMassCancels().needsEarlyCopy(toRequest(copy));
+                : scheduler.getMassCancels().needsEarlyCopy(toRequest(copy));
     }
 
     void applyCopy(PendingMassCancel copy) {
         if (copy.isAccountWithdrawal()) {
-            lifecycle.getAccountWithdrawals().applyEarlyCopy(copy.accountId(), copy.acceptanceTimestamp());
+            scheduler.getAccountWithdrawals().applyEarlyCopy(copy.accountId(), copy.acceptanceTimestamp());
         } else if (copy.isOfRules5()) {
-            lifecycle.getRules5MassCancels().applyEarlyCopy(copy);
+            scheduler.getRules5MassCancels().applyEarlyCopy(copy);
         } else {
-            lifecycle.getMassCancels().applyEarlyCopy(toRequest(copy));
+            scheduler.getMassCancels().applyEarlyCopy(toRequest(copy));
         }
     }
 
@@ -53,7 +53,7 @@ final class EarlyMassCancels {
 
     /** See {@link ShardEngine#scanDeferredMassCancels}. */
     int scanDeferredCopies(int cursor, int maxRowCount, List<PendingMassCancel> copies) {
-        return lifecycle.getMassCancels().scanDeferredCopies(cursor, maxRowCount, copy -> {
+        return scheduler.getMassCancels().scanDeferredCopies(cursor, maxRowCount, copy -> {
             if (PendingMassCancel.maySendAhead(copy.requestId)) {
                 copies.add(PendingMassCancel.createApplied(
                         copy.accountId, copy.requestId, copy.instrumentId, copy.senderId));
@@ -74,7 +74,7 @@ final class EarlyMassCancels {
                         site,
                         (requestId, timestamp) ->
                                 copies.add(new PendingMassCancel(accountId, requestId, instrumentId, timestamp)));
-        lifecycle.getAppliedMassCancels().visitMissingSlots(scope, site, (requestId, senderId) -> {
+        scheduler.getAppliedMassCancels().visitMissingSlots(scope, site, (requestId, senderId) -> {
             if (PendingMassCancel.maySendAhead(requestId)) {
                 copies.add(PendingMassCancel.createApplied(accountId, requestId, instrumentId, senderId));
             }

@@ -30,12 +30,12 @@ import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.matching.WaitingOrders;
-import dev.mulberry.engine.policy.OrderProcessor;
-import dev.mulberry.engine.policy.OrderProcessor.StepKind;
+import dev.mulberry.engine.order.OrderProcessor;
+import dev.mulberry.engine.order.OrderProcessor.StepKind;
 import dev.mulberry.engine.policy.Policies;
 import dev.mulberry.engine.policy.QuotaMover;
-import dev.mulberry.engine.request.Lifecycle;
 import dev.mulberry.engine.request.RequestIntake;
+import dev.mulberry.engine.request.RequestScheduler;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.site.Sites;
 import java.nio.ByteOrder;
@@ -61,7 +61,7 @@ final class EntryProcessor {
     private final EngineListener listener;
     private final EventLog log;
     private final OrderProcessor orderProcessor;
-    private final Lifecycle lifecycle;
+    private final RequestScheduler scheduler;
     private final RequestIntake intake;
     private final Importer importer;
     private final ControlCommands controlCommands;
@@ -84,15 +84,15 @@ final class EntryProcessor {
         QuotaMover mover = new QuotaMover(state, log);
         Policies policies = new Policies(state, orders, mover);
         orderProcessor = new OrderProcessor(state, log, orders, policies, mover);
-        lifecycle = new Lifecycle(state, log, orders, mover);
-        intake = new RequestIntake(state, log, listener, policies, orders, orderProcessor, lifecycle);
-        importer = new Importer(state, log, listener, orderProcessor, lifecycle, prefetcher);
-        controlCommands = new ControlCommands(state, log, intake, lifecycle);
+        scheduler = new RequestScheduler(state, log, orders, mover);
+        intake = new RequestIntake(state, log, listener, policies, orders, orderProcessor, scheduler);
+        importer = new Importer(state, log, listener, orderProcessor, scheduler, prefetcher);
+        controlCommands = new ControlCommands(state, log, intake, scheduler);
         siteEvents = new SiteEvents(state, log);
     }
 
-    Lifecycle getLifecycle() {
-        return lifecycle;
+    RequestScheduler getScheduler() {
+        return scheduler;
     }
 
     void applyEntry(DirectBuffer entry, int offset, int length) {
@@ -130,9 +130,9 @@ final class EntryProcessor {
     private void runBackgroundWork() {
         long nowNanos = state.clock().getShardTimeNanos();
         budget.ensureSteps(MIN_SCAN_STEPS);
-        while (!budget.isExhausted() && lifecycle.getNextScanNanos() <= nowNanos && log.canAppend()) {
+        while (!budget.isExhausted() && scheduler.getNextScanNanos() <= nowNanos && log.canAppend()) {
             budget.spendSteps(1);
-            lifecycle.runScanStep();
+            scheduler.runScanStep();
             if (!state.hasRowBudget()) {
                 runSteps();
             }
@@ -159,11 +159,11 @@ final class EntryProcessor {
         if (state.membership().isJoining() || state.membership().isLocalSiteRetired()) {
             return ShardEngine.NO_DEADLINE;
         }
-        if (siteEvents.hasDueEvent() || intake.hasDeferredCancel() || lifecycle.hasUrgentWork()) {
+        if (siteEvents.hasDueEvent() || intake.hasDeferredCancel() || scheduler.hasUrgentWork()) {
             return 0;
         }
         long orderNanos = Math.min(orderProcessor.getNextDeadlineNanos(), orderProcessor.getNextBackgroundNanos());
-        return Math.min(orderNanos, lifecycle.getNextScanNanos());
+        return Math.min(orderNanos, scheduler.getNextScanNanos());
     }
 
     private void beginEntry(DirectBuffer entry, int offset, int length) {
@@ -280,7 +280,7 @@ final class EntryProcessor {
     private void runSteps() {
         long nowNanos = state.clock().getShardTimeNanos();
         while (!budget.isExhausted()) {
-            boolean urgent = lifecycle.hasUrgentWork();
+            boolean urgent = scheduler.hasUrgentWork();
             boolean hasOrderStep = orderProcessor.getNextDeadlineNanos() <= nowNanos;
             // Earlier rules park between commands.
             boolean hasParkingStep = !state.hasRowBudget() && orderProcessor.getDueNanos(StepKind.PARKING) <= nowNanos;
@@ -289,7 +289,7 @@ final class EntryProcessor {
             }
             int stepCount = 1;
             if (urgent) {
-                lifecycle.runUrgentStep();
+                scheduler.runUrgentStep();
             } else if (hasOrderStep) {
                 orderProcessor.runStep();
             } else {

@@ -8,8 +8,8 @@ import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.event.ImportResult;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.ShardState;
-import dev.mulberry.engine.policy.OrderProcessor;
-import dev.mulberry.engine.request.Lifecycle;
+import dev.mulberry.engine.order.OrderProcessor;
+import dev.mulberry.engine.request.RequestScheduler;
 import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.site.OriginLogs;
 import dev.mulberry.storage.RunningHash;
@@ -38,7 +38,7 @@ final class Importer {
     private final EventLog log;
     private final EngineListener listener;
     private final OrderProcessor orderProcessor;
-    private final Lifecycle lifecycle;
+    private final RequestScheduler scheduler;
     private final EntryPrefetcher prefetcher;
 
     Importer(
@@ -46,7 +46,7 @@ final class Importer {
             EventLog log,
             EngineListener listener,
             OrderProcessor orderProcessor,
-            Lifecycle lifecycle,
+            RequestScheduler scheduler,
             EntryPrefetcher prefetcher) {
         this.state = state;
         logs = state.logs();
@@ -54,7 +54,7 @@ final class Importer {
         this.log = log;
         this.listener = listener;
         this.orderProcessor = orderProcessor;
-        this.lifecycle = lifecycle;
+        this.scheduler = scheduler;
         this.prefetcher = prefetcher;
     }
 
@@ -78,9 +78,9 @@ final class Importer {
         } else {
             result = verifyAndImport(origin, buffer, start, limit);
         }
-        lifecycle.onImportFinished();
+        scheduler.onImportFinished();
         if (membership.isJoining()) {
-            lifecycle.discardReviews();
+            scheduler.discardReviews();
         }
         listener.onImport(origin, command.sourceSite(), result);
         return (int) (logs.getLastIndex(origin) - previousIndex);
@@ -135,7 +135,7 @@ final class Importer {
             }
             int filledBook = orderProcessor.findFilledBook(event);
             log.importEvent(origin, event, runningHashes.getLong(count));
-            lifecycle.onImportedEvent(origin, event);
+            scheduler.onImportedEvent(origin, event);
             orderProcessor.onImportedEvent(origin, event, filledBook);
         }
         return ImportResult.COMPLETE;

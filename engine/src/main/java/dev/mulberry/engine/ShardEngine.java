@@ -50,13 +50,13 @@ public final class ShardEngine {
         prefetcher = new EntryPrefetcher(state);
         processor = new EntryProcessor(state, orders, listener, prefetcher);
         queries = new ShardQueries(state);
-        earlyMassCancels = new EarlyMassCancels(state.withdrawals().getScopes(), processor.getLifecycle());
+        earlyMassCancels = new EarlyMassCancels(state.withdrawals().getScopes(), processor.getScheduler());
         memory = new EngineMemory(
                 state.store().getRowMeter(),
                 state.postings(),
                 orders,
                 state.pending(),
-                processor.getLifecycle().getDeferredCancelRows(),
+                processor.getScheduler().getDeferredCancelRows(),
                 state.pending()::getTotalRowCount,
                 state.requests()::getCount);
     }
@@ -207,23 +207,23 @@ public final class ShardEngine {
 
     /** Returns whether an early cancel would stop its target, now or when this site imports it. */
     public boolean needsEarlyCancel(int accountId, long targetRequestId, int instrumentId) {
-        return processor.getLifecycle().needsEarlyCancel(accountId, targetRequestId, instrumentId);
+        return processor.getScheduler().needsEarlyCancel(accountId, targetRequestId, instrumentId);
     }
 
     /** Passes to {@code consumer} the instrument of each {@linkplain #isFillable fillable} posting and order of the account, and of its orders at other sites. */
     public void visitLiveInstruments(int accountId, IntConsumer consumer) {
-        processor.getLifecycle().visitLiveInstruments(accountId, consumer);
+        processor.getScheduler().visitLiveInstruments(accountId, consumer);
     }
 
     /** Returns whether a cancel would stop something here, or is the first for an order that waits at another site. */
     public boolean isLiveTarget(int accountId, long requestId, int instrumentId) {
         return isFillable(accountId, requestId, instrumentId)
-                || processor.getLifecycle().isUncancelledRemoteOrder(accountId, requestId, instrumentId);
+                || processor.getScheduler().isUncancelledRemoteOrder(accountId, requestId, instrumentId);
     }
 
     /** Returns whether a cancel would stop something: a posting that this site fills, or a waiting order. */
     public boolean isFillable(int accountId, long requestId, int instrumentId) {
-        return processor.getLifecycle().isFillable(accountId, requestId, instrumentId);
+        return processor.getScheduler().isFillable(accountId, requestId, instrumentId);
     }
 
     /**
@@ -258,7 +258,7 @@ public final class ShardEngine {
 
     /** Returns whether a mass cancel of rules version 5 may still hold a posting. */
     public boolean hasHeldPostings() {
-        return processor.getLifecycle().hasHeldPostings();
+        return processor.getScheduler().hasHeldPostings();
     }
 
     /** Returns the reachability of the last site-contact command, initially true. */

@@ -3,10 +3,10 @@ package dev.mulberry.engine.cancel;
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
 import dev.mulberry.engine.ledger.Request;
-import dev.mulberry.engine.ledger.RequestRows;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.legacy.DeferralAges;
 import dev.mulberry.engine.state.KeyedRows;
+import dev.mulberry.engine.state.RequestRows;
 import dev.mulberry.engine.state.RowMeter;
 import dev.mulberry.engine.state.RowPool;
 import dev.mulberry.engine.state.RowQueue;

@@ -2,9 +2,9 @@ package dev.mulberry.engine.cancel;
 
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
-import dev.mulberry.engine.ledger.RequestRows;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.state.KeyedRows;
+import dev.mulberry.engine.state.RequestRows;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.RowScan;
 import java.util.concurrent.TimeUnit;

@@ -1,13 +1,13 @@
 package dev.mulberry.engine.cancel;
 
-import dev.mulberry.engine.ledger.EvictedIds;
-import dev.mulberry.engine.ledger.RequestRows;
+import dev.mulberry.engine.idempotency.EvictedIds;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.site.Controls;
 import dev.mulberry.engine.state.KeyHash;
 import dev.mulberry.engine.state.KeyedRows;
 import dev.mulberry.engine.state.RecentTable;
+import dev.mulberry.engine.state.RequestRows;
 import dev.mulberry.engine.state.Table;
 
 /**

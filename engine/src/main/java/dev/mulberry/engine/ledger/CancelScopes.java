@@ -8,6 +8,7 @@ import dev.mulberry.engine.legacy.Rules5CancelScopes;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.site.OriginLogs;
+import dev.mulberry.engine.state.RequestRows;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.StateStore;
 

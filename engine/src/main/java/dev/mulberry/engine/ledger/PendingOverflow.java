@@ -5,6 +5,7 @@ import static dev.mulberry.engine.state.Table.NO_ROW;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.state.CircularLists;
 import dev.mulberry.engine.state.KeyHash;
+import dev.mulberry.engine.state.RequestRows;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.Table;

@@ -8,6 +8,7 @@ import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.site.Controls;
 import dev.mulberry.engine.site.OriginLogs;
 import dev.mulberry.engine.site.Sites;
+import dev.mulberry.engine.state.RequestRows;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.RowQueue;
 import dev.mulberry.engine.state.StateStore;

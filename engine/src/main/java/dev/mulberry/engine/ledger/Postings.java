@@ -10,6 +10,7 @@ import dev.mulberry.engine.state.Cells;
 import dev.mulberry.engine.state.CircularLists;
 import dev.mulberry.engine.state.PageGeometry;
 import dev.mulberry.engine.state.RecentTable;
+import dev.mulberry.engine.state.RequestRows;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.RowQueue;
 import dev.mulberry.engine.state.StateStore;

@@ -1,5 +1,6 @@
 package dev.mulberry.engine.ledger;
 
+import dev.mulberry.engine.idempotency.RequestTable;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.site.Contacts;
 import dev.mulberry.engine.site.Controls;

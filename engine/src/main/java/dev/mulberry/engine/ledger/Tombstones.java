@@ -1,6 +1,7 @@
 package dev.mulberry.engine.ledger;
 
 import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.idempotency.RequestTable;
 import dev.mulberry.protocol.Reason;
 
 /**

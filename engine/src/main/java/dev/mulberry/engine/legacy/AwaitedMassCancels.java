@@ -6,11 +6,11 @@ import static dev.mulberry.protocol.Protocol.ALL_INSTRUMENTS;
 
 import dev.mulberry.clock.HybridTimestamp;
 import dev.mulberry.engine.ledger.Request;
-import dev.mulberry.engine.ledger.RequestRows;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.state.KeyedRows;
+import dev.mulberry.engine.state.RequestRows;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.RowScan;
 import dev.mulberry.engine.state.Scalar;

@@ -5,10 +5,10 @@ import static dev.mulberry.engine.state.Table.NO_ROW;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.ledger.Books;
 import dev.mulberry.engine.ledger.Postings;
-import dev.mulberry.engine.ledger.RequestRows;
 import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.engine.site.Controls;
 import dev.mulberry.engine.state.CircularLists;
+import dev.mulberry.engine.state.RequestRows;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.Table;
@@ -248,7 +248,7 @@ public final class WaitingOrders extends RequestRows {
     }
 
     /** Lists the order among its book's gathering orders until its timer changes. */
-    public void markGathering(int row) {
+    public void markAwaitingQuota(int row) {
         table.setInt(row, GATHERING, 1);
         gatheringTrees.insert(getBook(row), row, getTimestamp(row), row);
     }

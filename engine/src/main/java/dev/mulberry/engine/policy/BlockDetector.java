@@ -15,9 +15,9 @@ import dev.mulberry.engine.state.Table;
  *
  * <p>A score rises with each block and falls with each other order, so that one huge order decides nothing.
  */
-final class BlockDetector {
+public final class BlockDetector {
     private static final int FIRST_RULES_VERSION = 4;
-    static final int MIN_HISTORY_ORDER_COUNT = 4;
+    public static final int MIN_HISTORY_ORDER_COUNT = 4;
     private static final int MIN_BOOK_SCORE = 2;
 
     /** The shard's assumption changes when its score reaches this or 0. */

@@ -19,7 +19,7 @@ import dev.mulberry.engine.state.Table;
  * because a single large order says little about the next. Java's floating point is deterministic, and these values only
  * steer proposals.
  */
-final class DemandForecast {
+public final class DemandForecast {
     private static final float WINDOW_NANOS = 100e6f;
     private static final float WINDOW_ORDER_COUNT = 64;
 
@@ -53,7 +53,7 @@ final class DemandForecast {
         localSite = state.getLocalSite();
     }
 
-    void recordOrder(int book, int site, long quantity) {
+    public void recordOrder(int book, int site, long quantity) {
         float gapNanos = getNanosSinceLastOrder(book);
         float decay = Math.max(1 - 1f / WINDOW_ORDER_COUNT, 1 - gapNanos / WINDOW_NANOS);
         long address = getWritableAddress(book);
@@ -77,7 +77,7 @@ final class DemandForecast {
         }
     }
 
-    void recordFill(int book, int peer, long quantity) {
+    public void recordFill(int book, int peer, long quantity) {
         if (peer != localSite && controls.getRulesVersion() >= FILL_AVERAGE_RULES_VERSION) {
             updateAverage(getWritableAddress(book), getFillColumn(peer), 1, (float) quantity);
         }
@@ -88,12 +88,12 @@ final class DemandForecast {
         return Cells.getInt(getAddress(book), ORDERS_UNTIL_BUSY) == 0;
     }
 
-    double getOrderCount(int book, int site) {
+    public double getOrderCount(int book, int site) {
         return getValue(book, ORDER_COUNTS + site);
     }
 
     /** Returns the mean quantity of the book's orders, or 0 if it has had none. */
-    double getMeanOrderQuantity(int book) {
+    public double getMeanOrderQuantity(int book) {
         long address = getAddress(book);
         return getAverage(address, QUANTITY) / Math.max(1, sumOrderCounts(address));
     }
@@ -119,7 +119,7 @@ final class DemandForecast {
         return Math.max(WINDOW_NANOS, getValue(book, ELAPSED_NANOS) + getNanosSinceLastOrder(book));
     }
 
-    double getOrderCount(int book) {
+    public double getOrderCount(int book) {
         return sumOrderCounts(getAddress(book));
     }
 

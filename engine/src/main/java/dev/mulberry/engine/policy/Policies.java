@@ -22,7 +22,7 @@ public final class Policies {
         forecastPolicy = new ForecastPolicy(state, orders, forecast, mover);
     }
 
-    QuotaPolicy getCurrent() {
+    public QuotaPolicy getCurrent() {
         return switch (state.controls().getPolicyKind()) {
             case STATIC -> BaselinePolicy.STATIC;
             case NAIVE -> BaselinePolicy.NAIVE;
@@ -31,11 +31,11 @@ public final class Policies {
         };
     }
 
-    BlockDetector getBlockDetector() {
+    public BlockDetector getBlockDetector() {
         return blockDetector;
     }
 
-    DemandForecast getForecast() {
+    public DemandForecast getForecast() {
         return forecast;
     }
 

@@ -21,9 +21,9 @@ import dev.mulberry.engine.state.Table;
  * only what its own <em>older</em> orders need. A part may first go to the second-oldest order, whose site then forwards
  * it to the oldest without another request; for that, each book remembers its oldest remote claim for a short time.
  */
-final class QuotaGranter {
+public final class QuotaGranter {
     /** Under earlier rules, a site withholds a quantity whatever its price, and sends its best prices nevertheless. */
-    static final int PRICED_WITHHOLDING_RULES_VERSION = 5;
+    public static final int PRICED_WITHHOLDING_RULES_VERSION = 5;
 
     private static final int MAX_EXAMINED_ROWS = 32;
 
@@ -60,7 +60,7 @@ final class QuotaGranter {
     /** Likewise, this site's quota within the widest of their limits. */
     private long maxUsableQuantity;
 
-    QuotaGranter(
+    public QuotaGranter(
             ShardState state,
             WaitingOrders orders,
             Policies policies,
@@ -86,7 +86,7 @@ final class QuotaGranter {
     }
 
     /** Answers an imported QUOTA_REQUESTED event.  */
-    void serveRequest(int requester, Event request) {
+    public void serveRequest(int requester, Event request) {
         grant.book = state.books().findBook(request.getInstrumentId(), request.getSide());
         if (grant.book == NO_ROW) {
             return;
@@ -110,18 +110,18 @@ final class QuotaGranter {
         }
     }
 
-    long getNextGrantNanos() {
+    public long getNextGrantNanos() {
         return Math.min(deferredGrants.getNextDueNanos(), overdueGrants.getNextDueNanos());
     }
 
-    void executeNextGrant() {
+    public void executeNextGrant() {
         (overdueGrants.getNextDueNanos() < deferredGrants.getNextDueNanos() ? overdueGrants : deferredGrants)
                 .removeNext(grant);
         executeGrant();
     }
 
     /** Passes quota that has just arrived to the book's claim, if the claim cannot be met without it. */
-    void forwardToClaim(int book) {
+    public void forwardToClaim(int book) {
         if (lastClaimExpiryNanos <= state.clock().getShardTimeNanos() || !hasClaim(book)) {
             return;
         }

@@ -45,7 +45,7 @@ public final class QuotaMover {
     }
 
     /** Returns whether a release takes effect without a peer, as it does while a site is retired. */
-    boolean isReleaseImmediate() {
+    public boolean isReleaseImmediate() {
         return state.membership().hasClosedPeer(localSite);
     }
 
@@ -81,7 +81,8 @@ public final class QuotaMover {
      * Moves about {@code quantity} of a book to the share of {@code recipient}, which may be this site, best price
      * first, and flushes. A posting with a minimum moves whole, and only if an order of {@code orderQuantity} can fill it.
      */
-    void moveBestQuota(int book, long limitRank, long orderQuantity, int recipient, long quantity, SearchLimit search) {
+    public void moveBestQuota(
+            int book, long limitRank, long orderQuantity, int recipient, long quantity, SearchLimit search) {
         moveQuotaAfter(0, book, limitRank, orderQuantity, recipient, quantity, search);
     }
 
@@ -128,7 +129,7 @@ public final class QuotaMover {
     }
 
     /** Proposes to send a share that is below the posting's minimum to its home, where such fragments add up. */
-    void returnFragment(int posting) {
+    public void returnFragment(int posting) {
         long share = escrow.getSpendableShare(posting);
         if (!escrow.isValidFillSize(posting, share) && state.contacts().isReachable(postings.getHome(posting))) {
             transferShare(posting, postings.getHome(posting), share);

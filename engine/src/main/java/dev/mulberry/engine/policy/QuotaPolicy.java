@@ -1,7 +1,7 @@
 package dev.mulberry.engine.policy;
 
 /** The choices in which the quota policies differ. The defaults are those of the naive policy. */
-interface QuotaPolicy {
+public interface QuotaPolicy {
     /** Returns the relative part of a new posting that {@code site} should get. */
     default double getSplitWeight(int book, int site) {
         return 1;

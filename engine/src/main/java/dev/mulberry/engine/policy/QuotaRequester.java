@@ -55,7 +55,7 @@ public final class QuotaRequester {
 
     private final long[] supply = new long[MAX_SITE_COUNT];
 
-    QuotaRequester(
+    public QuotaRequester(
             ShardState state,
             EventLog log,
             WaitingOrders orders,
@@ -132,7 +132,7 @@ public final class QuotaRequester {
     }
 
     /** Fetches quota for the successors of an order that was refused, at most once per book and round trip. */
-    void prefetchQuota(Order order) {
+    public void prefetchQuota(Order order) {
         long nowNanos = state.clock().getShardTimeNanos();
         if (!policies.getCurrent().allowsPrefetch()
                 || bookRecords.get(order.getBook(), Books.NEXT_QUOTA_PREFETCH_NANOS) > nowNanos) {

@@ -20,7 +20,7 @@ import dev.mulberry.engine.state.Table;
  * <p>The share keeps the forecast demand at the best prices, and an equal quantity of every other posting: dealers
  * reprice often, so any posting may be the best one soon. journal/decisions/reserve.md has the trade-off.
  */
-final class ReserveAllocator {
+public final class ReserveAllocator {
     /** Reviews fall on a grid of this many points per interval, so that they share entries. */
     private static final int GRID_POINTS_PER_INTERVAL = 64;
 
@@ -60,7 +60,7 @@ final class ReserveAllocator {
     /** How many books at the head of {@link #reviewQueue} are cached. A hint, so not part of the state. */
     private int prefetchedBookCount;
 
-    ReserveAllocator(
+    public ReserveAllocator(
             ShardState state,
             WaitingOrders orders,
             DemandForecast forecast,
@@ -88,7 +88,7 @@ final class ReserveAllocator {
     }
 
     /** Proposes to release a posting's reserve if a fill left its share low. The caller flushes. */
-    void refillShare(int posting) {
+    public void refillShare(int posting) {
         long reserve = escrow.getReleasableReserve(posting);
         long share = escrow.getSpendableShare(posting);
         if (reserve > 0
@@ -99,7 +99,7 @@ final class ReserveAllocator {
     }
 
     /** Has the book reviewed after one idle interval. */
-    void scheduleReview(int book) {
+    public void scheduleReview(int book) {
         if (state.settings().siteCount() > 1
                 && state.controls().getParkPercent() > 0
                 && bookRecords.get(book, Books.PARKING_REVIEW_NANOS) == 0) {
@@ -113,18 +113,18 @@ final class ReserveAllocator {
         }
     }
 
-    void onOrder(int book, long quantity) {
+    public void onOrder(int book, long quantity) {
         if (blockDetector.recordOrder(book, quantity)) {
             blockScan.restart();
         }
     }
 
-    long getNextReviewNanos() {
+    public long getNextReviewNanos() {
         return blockScan.isActive() ? 0 : nextReviewNanos;
     }
 
     /** Reviews the book that is due first. It is reviewed again while falling demand could free enough to park. */
-    void reviewNextBook() {
+    public void reviewNextBook() {
         if (blockScan.isActive()) {
             int scannedBook = blockScan.takeNextRow();
             if (!releaseIfBlock(scannedBook)) {

@@ -7,10 +7,10 @@ import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.Request;
-import dev.mulberry.engine.ledger.RequestRows;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.state.KeyHash;
 import dev.mulberry.engine.state.RecentTable;
+import dev.mulberry.engine.state.RequestRows;
 import java.util.concurrent.TimeUnit;
 
 /**

@@ -15,15 +15,15 @@ import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.idempotency.RequestTable;
 import dev.mulberry.engine.ledger.Books;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.Request;
-import dev.mulberry.engine.ledger.RequestTable;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.engine.matching.Order;
 import dev.mulberry.engine.matching.WaitingOrders;
-import dev.mulberry.engine.policy.OrderProcessor;
+import dev.mulberry.engine.order.OrderProcessor;
 import dev.mulberry.engine.policy.Policies;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
@@ -63,7 +63,7 @@ public final class RequestIntake {
     private final Policies policies;
     private final WaitingOrders orders;
     private final OrderProcessor orderProcessor;
-    private final Lifecycle lifecycle;
+    private final RequestScheduler scheduler;
     private final Replacements replacements;
 
     public RequestIntake(
@@ -73,7 +73,7 @@ public final class RequestIntake {
             Policies policies,
             WaitingOrders orders,
             OrderProcessor orderProcessor,
-            Lifecycle lifecycle) {
+            RequestScheduler scheduler) {
         this.state = state;
         this.log = log;
         this.listener = listener;
@@ -81,7 +81,7 @@ public final class RequestIntake {
         this.policies = policies;
         this.orders = orders;
         this.orderProcessor = orderProcessor;
-        this.lifecycle = lifecycle;
+        this.scheduler = scheduler;
         replacements = new Replacements(state, log);
     }
 
@@ -101,7 +101,7 @@ public final class RequestIntake {
             request.defaultTimeoutMillis = Math.max(0, postDecoder.defaultSuspendAfterMillis());
         }
         logLotSize();
-        lifecycle.getOperatorCutoffs().logAppliedCutoffs();
+        scheduler.getOperatorCutoffs().logAppliedCutoffs();
         admitRequest(PostCommandDecoder.TEMPLATE_ID, state.postings().getCount());
     }
 
@@ -151,9 +151,9 @@ public final class RequestIntake {
                 cancelDecoder.instrumentId(),
                 cancelDecoder.targetRequestId());
         // A cancel that stops something needs no room of its own: such cancels are bounded by their targets.
-        boolean stopsTarget = lifecycle.isFillable(request.accountId, request.targetRequestId, request.instrumentId);
+        boolean stopsTarget = scheduler.isFillable(request.accountId, request.targetRequestId, request.instrumentId);
         int rowCount =
-                state.pending().getCount() + lifecycle.getDeferredCancels().getCount();
+                state.pending().getCount() + scheduler.getDeferredCancels().getCount();
         admitRequest(CancelCommandDecoder.TEMPLATE_ID, stopsTarget ? 0 : rowCount);
     }
 
@@ -174,7 +174,7 @@ public final class RequestIntake {
             return;
         }
         boolean isGenerated = length >= MassCancelCommandDecoder.BLOCK_LENGTH && command.generated() != 0;
-        if (isGenerated && lifecycle.getMassCancels().hasIdOfOtherSender(request)) {
+        if (isGenerated && scheduler.getMassCancels().hasIdOfOtherSender(request)) {
             refuseRequest(Reason.REQUEST_ID_REUSED);
         } else if (request.targetRequestId == 0) {
             runMassCancel(hasAllFields && command.afterReconnection() != 0, hasAllFields ? command.ageMillis() : 0);
@@ -195,35 +195,35 @@ public final class RequestIntake {
 
     /** Returns whether a cancel or a close has yet to be logged. Nothing may fill until it is. */
     public boolean hasDeferredCancel() {
-        return lifecycle.getDeferredCancels().getCount() > 0
-                || lifecycle.getOperatorWithdrawals().hasUnloggedClose()
-                || lifecycle.getCloses().hasDueEvent()
-                || lifecycle.getOperatorCutoffs().hasReview();
+        return scheduler.getDeferredCancels().getCount() > 0
+                || scheduler.getOperatorWithdrawals().hasUnloggedClose()
+                || scheduler.getCloses().hasDueEvent()
+                || scheduler.getOperatorCutoffs().hasReview();
     }
 
     /** Runs the close, the review of an operator's cut-off or the oldest deferred cancel. The shard must be able to append events. */
     public void runDeferredCancel() {
-        if (lifecycle.getOperatorWithdrawals().hasUnloggedClose()) {
-            lifecycle.getOperatorWithdrawals().logNextClose();
+        if (scheduler.getOperatorWithdrawals().hasUnloggedClose()) {
+            scheduler.getOperatorWithdrawals().logNextClose();
             return;
         }
-        if (lifecycle.getCloses().hasDueEvent()) {
-            lifecycle.getCloses().logDueEvents();
+        if (scheduler.getCloses().hasDueEvent()) {
+            scheduler.getCloses().logDueEvents();
             return;
         }
-        if (lifecycle.getOperatorCutoffs().hasReview()) {
-            lifecycle.getOperatorCutoffs().runReview();
+        if (scheduler.getOperatorCutoffs().hasReview()) {
+            scheduler.getOperatorCutoffs().runReview();
             return;
         }
-        int kind = lifecycle.getDeferredCancels().removeOldest(request);
+        int kind = scheduler.getDeferredCancels().removeOldest(request);
         switch (kind) {
             case DeferredCancels.KIND_CANCEL -> runAcceptedCancel();
-            case DeferredCancels.KIND_WITHDRAWAL -> lifecycle.getCancels().startCancel(request);
-            case DeferredCancels.KIND_REMOTE_CANCEL -> lifecycle.getCancels().runRemoteCancel(request);
-            case DeferredCancels.KIND_MASS_CANCEL -> lifecycle.getMassCancels().logIfUnknown(request);
+            case DeferredCancels.KIND_WITHDRAWAL -> scheduler.getCancels().startCancel(request);
+            case DeferredCancels.KIND_REMOTE_CANCEL -> scheduler.getCancels().runRemoteCancel(request);
+            case DeferredCancels.KIND_MASS_CANCEL -> scheduler.getMassCancels().logIfUnknown(request);
             case DeferredCancels.KIND_ACCOUNT_WITHDRAWAL ->
-                lifecycle.getAccountWithdrawals().logWithdrawal(request.accountId);
-            default -> lifecycle.getRules5MassCancels().runDeferredCancel(kind, request);
+                scheduler.getAccountWithdrawals().logWithdrawal(request.accountId);
+            default -> scheduler.getRules5MassCancels().runDeferredCancel(kind, request);
         }
     }
 
@@ -244,13 +244,13 @@ public final class RequestIntake {
 
     private void runMassCancel(boolean afterReconnection, long ageMillis) {
         if (request.requestId == MassCancels.UNSOLICITED && hasWithdrawalRules()) {
-            lifecycle.getAccountWithdrawals().withdrawAccount(request);
-        } else if (lifecycle.getRules5MassCancels().governsRequest(request)) {
-            lifecycle
+            scheduler.getAccountWithdrawals().withdrawAccount(request);
+        } else if (scheduler.getRules5MassCancels().governsRequest(request)) {
+            scheduler
                     .getRules5MassCancels()
                     .applyClientCopy(request, afterReconnection, ageMillis == MassCancels.AGE_OF_FIRST_COPY, listener);
         } else {
-            lifecycle.getMassCancels().applyClientCopy(request, ageMillis, listener);
+            scheduler.getMassCancels().applyClientCopy(request, ageMillis, listener);
         }
     }
 
@@ -260,7 +260,7 @@ public final class RequestIntake {
         RequestTable.Status status =
                 requests.getStatus(request.accountId, request.targetRequestId, request.instrumentId, 0);
         int rowCount =
-                state.pending().getCount() + lifecycle.getDeferredCancels().getCount();
+                state.pending().getCount() + scheduler.getDeferredCancels().getCount();
         // Cancels of unknown targets are refused at maxLiveRows, which leaves room for withdrawals.
         boolean hasReserve = state.controls().getRulesVersion() >= WITHDRAWAL_RESERVE_RULES_VERSION;
         long maxRowCount = (hasReserve ? 2L : 1L) * state.settings().maxLiveRows();
@@ -269,7 +269,7 @@ public final class RequestIntake {
         int pendingRow = state.pending().findFirst(request.accountId, request.targetRequestId, request.instrumentId);
         boolean isWithdrawn =
                 (hasReserve && pendingRow != NO_ROW && state.pending().isTombstone(pendingRow))
-                        || lifecycle.getDeferredCancels().containsWithdrawal(request)
+                        || scheduler.getDeferredCancels().containsWithdrawal(request)
                         || requests.isEvictedRequestWithdrawn(
                                 request.accountId, request.targetRequestId, request.instrumentId);
         boolean mayBeElsewhere = atAllSites
@@ -278,7 +278,7 @@ public final class RequestIntake {
                         || status == RequestTable.Status.EVICTED
                         || requests.hasUnsentTombstone(
                                 request.accountId, request.targetRequestId, request.instrumentId));
-        boolean stopsTarget = lifecycle.isFillable(request.accountId, request.targetRequestId, request.instrumentId);
+        boolean stopsTarget = scheduler.isFillable(request.accountId, request.targetRequestId, request.instrumentId);
         if (mayBeElsewhere && !stopsTarget && rowCount >= maxRowCount) {
             if (hasReserve) {
                 refuseWithdrawal();
@@ -297,9 +297,9 @@ public final class RequestIntake {
             requests.markEvictedRequestWithdrawn(request.accountId, request.targetRequestId, request.instrumentId);
         }
         if (log.canAppend()) {
-            lifecycle.getCancels().startCancel(request);
+            scheduler.getCancels().startCancel(request);
         } else {
-            lifecycle.getCancels().stopPostings(request);
+            scheduler.getCancels().stopPostings(request);
             boolean defersOnce = state.controls().getRulesVersion() >= SINGLE_DEFERRAL_RULES_VERSION;
             deferCancel(defersOnce ? DeferredCancels.KIND_WITHDRAWAL : DeferredCancels.KIND_CANCEL);
         }
@@ -358,7 +358,7 @@ public final class RequestIntake {
         } else if (refusal != Reason.NONE) {
             refuseRequest(refusal);
         } else if (templateId == CancelCommandDecoder.TEMPLATE_ID && !log.canAppend()) {
-            lifecycle.getCancels().stopPostings(request);
+            scheduler.getCancels().stopPostings(request);
             deferCancel(DeferredCancels.KIND_CANCEL);
         } else if (awaitsMassCancel(templateId) && !isCancelledInAdvance(status)) {
             refuseRequest(Reason.NOT_CAUGHT_UP);
@@ -370,12 +370,12 @@ public final class RequestIntake {
 
     private boolean awaitsMassCancel(int templateId) {
         return (templateId == PostCommandDecoder.TEMPLATE_ID || templateId == OrderCommandDecoder.TEMPLATE_ID)
-                && lifecycle.getRules5MassCancels().blocksRequest(request);
+                && scheduler.getRules5MassCancels().blocksRequest(request);
     }
 
     private boolean isCancelledInAdvance(RequestTable.Status status) {
         return status == RequestTable.Status.CANCELLED
-                || lifecycle
+                || scheduler
                         .getEarlyCancels()
                         .containsTarget(request.accountId, request.requestId, request.instrumentId)
                 || replacements.isWithdrawn(request);
@@ -387,7 +387,7 @@ public final class RequestIntake {
         if (state.requests().getStatus(request.accountId, request.requestId, request.instrumentId, argumentHash)
                 != RequestTable.Status.DUPLICATE) {
             recordRequest(argumentHash);
-            lifecycle.getCancels().startCancel(request);
+            scheduler.getCancels().startCancel(request);
         }
     }
 
@@ -421,13 +421,13 @@ public final class RequestIntake {
     private void runRequest(int templateId, RequestTable.Status status) {
         if (templateId == CancelCommandDecoder.TEMPLATE_ID) {
             replacements.recordPriority(request);
-            lifecycle.getCancels().startCancel(request);
+            scheduler.getCancels().startCancel(request);
         } else if (isCancelledInAdvance(status)) {
             request.reject(log, Reason.TARGET_CLOSED);
         } else if (request.rejectionReason != Reason.NONE.value()) {
             request.reject(log, Reason.get(request.rejectionReason));
         } else if (templateId == AmendCommandDecoder.TEMPLATE_ID) {
-            lifecycle.getAmends().startAmend(request);
+            scheduler.getAmends().startAmend(request);
         } else if (state.requests().findCoveringMassCancel(request.accountId, request.requestId, request.instrumentId)
                 != 0) {
             request.reject(log, Reason.TARGET_CLOSED);
@@ -489,7 +489,7 @@ public final class RequestIntake {
     }
 
     private void deferCancel(int kind) {
-        lifecycle.getDeferredCancels().append(kind, request);
+        scheduler.getDeferredCancels().append(kind, request);
         listener.onCancelDeferred(request.accountId, request.requestId, request.instrumentId, request.targetRequestId);
     }
 

@@ -2,6 +2,7 @@ package dev.mulberry.node.feed;
 
 import dev.mulberry.engine.CommandWriter;
 import dev.mulberry.engine.cancel.MassCancels;
+import dev.mulberry.node.intake.CommandIntake;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.protocol.Protocol;

@@ -8,6 +8,7 @@ import dev.mulberry.node.feed.codec.RemoveAccountDecoder;
 import dev.mulberry.node.feed.codec.ReplayRequestDecoder;
 import dev.mulberry.node.feed.codec.RequestBatchDecoder;
 import dev.mulberry.node.feed.codec.SubscriptionEndedEncoder;
+import dev.mulberry.node.intake.CommandIntake;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.shard.Shard;

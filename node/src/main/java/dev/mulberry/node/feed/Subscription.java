@@ -12,6 +12,8 @@ import dev.mulberry.node.feed.codec.FeedBatchEncoder;
 import dev.mulberry.node.feed.codec.HighestRequestIdEncoder;
 import dev.mulberry.node.feed.codec.LiveEventEncoder;
 import dev.mulberry.node.feed.codec.ReplayPageEncoder;
+import dev.mulberry.node.intake.CommandSender;
+import dev.mulberry.node.intake.UnacknowledgedRefusals;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Reason;
@@ -19,7 +21,7 @@ import org.agrona.collections.Int2IntHashMap;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** The leader's end of one gateway loop's subscription: its filter, its sequence numbers and its next batch. */
-final class Subscription {
+final class Subscription implements CommandSender {
     /** Items are added to a batch only below this size, which leaves room for the largest replay page. */
     private static final int FULL_BATCH_BYTES = 64 * 1024;
 
@@ -73,7 +75,8 @@ final class Subscription {
         return filter;
     }
 
-    UnacknowledgedRefusals getRefusedMassCancels() {
+    @Override
+    public UnacknowledgedRefusals getRefusedMassCancels() {
         return refusedMassCancels;
     }
 
@@ -108,7 +111,8 @@ final class Subscription {
         sendRequired = true;
     }
 
-    void onCommandApplied(long commandNumber) {
+    @Override
+    public void onCommandApplied(long commandNumber) {
         appliedCommandNumber = commandNumber;
         sendRequired = true;
     }
@@ -153,7 +157,8 @@ final class Subscription {
         }
     }
 
-    void addRefusal(long commandNumber, Reason reason) {
+    @Override
+    public void addRefusal(long commandNumber, Reason reason) {
         endItem(batch.beginMessage(refusedEncoder)
                 .commandNumber(commandNumber)
                 .reason(reason.value())
@@ -162,7 +167,8 @@ final class Subscription {
                         BatchWriter.encodeFlag(shard.getEngine().getRulesVersion() < MassCancels.FIRST_RULES_VERSION)));
     }
 
-    void addAccountLimitRefusal(long commandNumber) {
+    @Override
+    public void addAccountLimitRefusal(long commandNumber) {
         endItem(batch.beginMessage(refusedEncoder)
                 .commandNumber(commandNumber)
                 .reason(Reason.OVERLOADED.value())
@@ -170,13 +176,15 @@ final class Subscription {
                 .idMayBeEvicted(BatchWriter.encodeFlag(false)));
     }
 
-    void addDuplicate(long commandNumber, long firstEventIndex) {
+    @Override
+    public void addDuplicate(long commandNumber, long firstEventIndex) {
         endItem(batch.beginMessage(new CommandDuplicateEncoder())
                 .commandNumber(commandNumber)
                 .firstPosition(history.getPosition(site, firstEventIndex)));
     }
 
-    void addDeferredCancel(long commandNumber, long targetRequestId) {
+    @Override
+    public void addDeferredCancel(long commandNumber, long targetRequestId) {
         endItem(batch.beginMessage(new CancelDeferredEncoder())
                 .commandNumber(commandNumber)
                 .targetRequestId(targetRequestId));

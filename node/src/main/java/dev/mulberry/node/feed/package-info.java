@@ -1,5 +1,5 @@
 /**
- * The shard leader's service to gateway loops: request intake, the filtered event feed, replay from history, queries
+ * The shard leader's service to gateway loops: the filtered event feed, replay from history, queries
  * and cancel-on-disconnect. {@code feed.xml} defines the messages. Nothing here is replicated: after a leader change,
  * the gateways rebuild it.
  */

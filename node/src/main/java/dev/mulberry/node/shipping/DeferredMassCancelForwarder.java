@@ -48,7 +48,7 @@ final class DeferredMassCancelForwarder {
     long poll(long nowNanos) {
         ShardEngine engine = shard.getEngine();
         int deferredCount = engine.getMemory().deferredCancels().getCount();
-        if (deferredCount == 0 || !link.isHeard(nowNanos) || link.isRetired(engine)) {
+        if (deferredCount == 0 || !link.hasRecentContact(nowNanos) || link.isRetired(engine)) {
             restartScan();
             return Loop.NO_DEADLINE;
         }

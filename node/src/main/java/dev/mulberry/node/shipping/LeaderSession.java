@@ -75,14 +75,14 @@ final class LeaderSession {
             return;
         }
         boolean isNewSession = link.isNewSession(heartbeat);
-        boolean isHeardAgain = !isNewSession && !link.isHeard(nowNanos);
+        boolean hasContactResumed = !isNewSession && !link.hasRecentContact(nowNanos);
         link.recordHeartbeat(Address.getNodeId(source), heartbeat, nowNanos);
-        if (isHeardAgain) {
+        if (hasContactResumed) {
             for (int origin = 0; origin < NodeId.MAX_SITE_COUNT; origin++) {
                 importer.getSubscription(origin).onSiteHeardAgain(link.getSite(), nowNanos);
             }
         }
-        isHeartbeatDue |= isNewSession || isHeardAgain;
+        isHeartbeatDue |= isNewSession || hasContactResumed;
         peer.exporter.applyRequests(isNewSession);
         importer.updatePacers(nowNanos);
         rollbackCheck.evaluateAnswers();
@@ -162,7 +162,7 @@ final class LeaderSession {
         commits.checkProgress(nowNanos);
         rollbackCheck.evaluateAnswers();
         for (Peer peer : peers) {
-            if (!peer.link.isHeard(nowNanos)) {
+            if (!peer.link.hasRecentContact(nowNanos)) {
                 peer.exporter.suspendSending();
             }
         }
@@ -214,7 +214,7 @@ final class LeaderSession {
             views.add(createView(site, link.getSite(), nowNanos));
         }
         sender.sendHeartbeat(
-                link.isHeard(nowNanos) && !link.isRetired(shard.getEngine())
+                link.hasRecentContact(nowNanos) && !link.isRetired(shard.getEngine())
                         ? List.of(link.getLeaderNodeId())
                         : shard.getNodeContext().getTopology().getNodeIds(link.getSite()),
                 link.createHeartbeat(

@@ -123,7 +123,7 @@ final class OriginSubscription {
         compareSources(hasProgressed, nowNanos);
         SiteLink bestSource = chooseSource(hasProgressed, nowNanos);
         boolean isNewSource = bestSource.getSite() != source.getSite();
-        if (isNewSource || (source.isHeard(nowNanos) && nowNanos - progressNanos > getStallTimeoutNanos())) {
+        if (isNewSource || (source.hasRecentContact(nowNanos) && nowNanos - progressNanos > getStallTimeoutNanos())) {
             source = bestSource;
             backoffShift = isNewSource ? 0 : Math.min(backoffShift + 1, MAX_BACKOFF_SHIFT);
             restartStream(nowNanos);
@@ -183,7 +183,7 @@ final class OriginSubscription {
         SiteLink relay = links.getThirdSiteLink(direct.getSite());
         LogProgress relayCopy = relay.getView(origin).log();
         boolean isRelayAhead = relayCopy.committedIndex() > queue.getReceivedIndex() && !isBehind(relayCopy);
-        boolean isDirectStalled = !hasProgressed && !direct.isHeardSince(nowNanos - MISSED_HEARTBEAT_NANOS);
+        boolean isDirectStalled = !hasProgressed && !direct.hasContactSince(nowNanos - MISSED_HEARTBEAT_NANOS);
         // Until a replacement has joined, it may not have the end of its predecessor's log.
         boolean isOriginRetired = origin == direct.getSite() && engine.isRetired(origin, engine.getIncarnation(origin));
         boolean isDirectUnusable = isOriginRetired

@@ -5,7 +5,7 @@ import dev.mulberry.engine.PendingCancel;
 import dev.mulberry.engine.PendingMassCancel;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.ImportResult;
-import dev.mulberry.node.feed.DiskReserveGuard;
+import dev.mulberry.node.intake.DiskReserveGuard;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.shard.Shard;

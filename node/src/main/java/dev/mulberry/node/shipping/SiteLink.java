@@ -56,10 +56,10 @@ final class SiteLink {
         }
         int incarnation = heartbeat.sites().get(site).incarnation();
         if (incarnation != getView(site).incarnation()) {
-            return incarnation > getView(site).incarnation() || !isHeard(nowNanos);
+            return incarnation > getView(site).incarnation() || !hasRecentContact(nowNanos);
         }
         return isNewSession(heartbeat)
-                ? heartbeat.term() >= latest.term() || !isHeard(nowNanos)
+                ? heartbeat.term() >= latest.term() || !hasRecentContact(nowNanos)
                 : heartbeat.sentNanos() > latest.sentNanos();
     }
 
@@ -184,11 +184,11 @@ final class SiteLink {
         return getSilenceNanos(nowNanos) >= CONTACT_TIMEOUT_NANOS;
     }
 
-    boolean isHeard(long nowNanos) {
-        return isHeardSince(nowNanos - CONTACT_TIMEOUT_NANOS);
+    boolean hasRecentContact(long nowNanos) {
+        return hasContactSince(nowNanos - CONTACT_TIMEOUT_NANOS);
     }
 
-    boolean isHeardSince(long sinceNanos) {
+    boolean hasContactSince(long sinceNanos) {
         return latest != null && receivedNanos > sinceNanos;
     }
 

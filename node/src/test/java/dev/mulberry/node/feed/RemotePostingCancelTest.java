@@ -8,6 +8,7 @@ import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.settings.EngineSettings;
+import dev.mulberry.node.intake.MemoryGuard;
 import dev.mulberry.node.runtime.EngineMemoryBudget;
 import dev.mulberry.node.runtime.EngineMemoryBudget.Verdict;
 import dev.mulberry.protocol.Side;

@@ -19,7 +19,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Runs one shard's engines, at their full size, in virtual time. That takes the branches for which a
- * {@link ThrowawayCluster} is too small and too short-lived: requests expire, rings wrap, pages are reused, and a book is
+ * {@link WarmUpCluster} is too small and too short-lived: requests expire, rings wrap, pages are reused, and a book is
  * deep enough to fill a batch of parks. The warm-up itself allocates nothing once its buffers have grown.
  */
 final class EngineWarmUp {

@@ -19,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Trades on a {@link ThrowawayCluster} until the JIT compiler has compiled the order path.
+ * Trades on a {@link WarmUpCluster} until the JIT compiler has compiled the order path.
  *
  * <p>A market opens at its peak rate, which interpreted code cannot hold. The compiler also omits every branch that it
  * has not seen taken, and discards the compiled method when one is. So the warm-up runs the whole production stack
@@ -93,7 +93,7 @@ public final class WarmUp {
             ClassPreloader.loadClasses();
             LibraryWarmUp.runRareBranches();
             IoUtil.delete(scratchDirectory.toFile(), false);
-            ClusterConfiguration configuration = ThrowawayCluster.writeConfiguration(
+            ClusterConfiguration configuration = WarmUpCluster.writeConfiguration(
                     scratchDirectory, siteCount, resources.backgroundApply(), resources.logIoUring());
             long reportCount;
             try (var _ = new LogFilter()) {
@@ -157,7 +157,7 @@ public final class WarmUp {
             Future<Long> previousRound,
             long deadlineNanos)
             throws IOException, InterruptedException, ExecutionException, TimeoutException {
-        ThrowawayCluster cluster = new ThrowawayCluster(configuration);
+        WarmUpCluster cluster = new WarmUpCluster(configuration);
         try (WarmUpTraffic traffic = new WarmUpTraffic(configuration)) {
             cluster.startNodes(timeSource, round);
             traffic.openSessions(cluster::getClientAddresses);
@@ -167,7 +167,7 @@ public final class WarmUp {
                 cluster.pauseNextNode();
                 if (++intervalCount == PARTITION_INTERVAL_NUMBER && round.hasOutages) {
                     cluster.pauseLastSite();
-                    traffic.sendRequests(ThrowawayCluster.SITE_PAUSE_DURATION);
+                    traffic.sendRequests(WarmUpCluster.SITE_PAUSE_DURATION);
                 }
                 traffic.readHistory();
                 traffic.sendRequests(INTERVAL);

@@ -26,7 +26,7 @@ class WarmUpTest {
             int siteCount, boolean backgroundApply, boolean mayOverlap, boolean logIoUring, @TempDir Path directory)
             throws Exception {
         ClusterConfiguration configuration =
-                ThrowawayCluster.writeConfiguration(directory, siteCount, backgroundApply, logIoUring);
+                WarmUpCluster.writeConfiguration(directory, siteCount, backgroundApply, logIoUring);
 
         long reportCount = WarmUp.runRounds(configuration, new SystemTimeSource(), mayOverlap, System.nanoTime());
 

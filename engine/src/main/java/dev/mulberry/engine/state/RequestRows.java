@@ -1,9 +1,4 @@
-package dev.mulberry.engine.ledger;
-
-import dev.mulberry.engine.state.KeyedRows;
-import dev.mulberry.engine.state.RowLayout;
-import dev.mulberry.engine.state.RowMeter;
-import dev.mulberry.engine.state.StateStore;
+package dev.mulberry.engine.state;
 
 /** Rows keyed by (account, instrument, request id), which is how every request and event names its target. */
 public class RequestRows extends KeyedRows {

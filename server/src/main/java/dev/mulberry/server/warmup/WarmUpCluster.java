@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * Three small nodes for each site of the real cluster, inside this process. They keep their files in memory, listen on loopback only, and
  * have their own certificate authority, so nothing can pass between them and the real cluster.
  */
-final class ThrowawayCluster implements PeerDirectory {
+final class WarmUpCluster implements PeerDirectory {
     static final Duration SITE_PAUSE_DURATION = Duration.ofSeconds(3);
 
     private static final String HOST = "127.0.0.1";
@@ -60,7 +60,7 @@ final class ThrowawayCluster implements PeerDirectory {
     private volatile @Nullable Throwable failure;
     private int pauseCount;
 
-    ThrowawayCluster(ClusterConfiguration configuration) {
+    WarmUpCluster(ClusterConfiguration configuration) {
         this.configuration = configuration;
     }
 

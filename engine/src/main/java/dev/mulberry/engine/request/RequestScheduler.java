@@ -15,11 +15,11 @@ import dev.mulberry.engine.cancel.WithdrawnRows;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.idempotency.RequestTable;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.PendingRequests;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.Request;
-import dev.mulberry.engine.ledger.RequestTable;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Tombstones;
 import dev.mulberry.engine.ledger.Withdrawals;
@@ -37,7 +37,7 @@ import java.util.function.IntConsumer;
  * Schedules the work that follows a request's first answer, in bounded steps: reviews of postings and pending requests,
  * mass cancels, and the scans after a change that concerns the whole shard.
  */
-public final class Lifecycle {
+public final class RequestScheduler {
     private static final long ROWS_PER_EVICTED_REQUEST = 3;
 
     private final ShardState state;
@@ -71,7 +71,7 @@ public final class Lifecycle {
 
     private final Request request = new Request();
 
-    public Lifecycle(ShardState state, EventLog log, WaitingOrders orders, QuotaMover mover) {
+    public RequestScheduler(ShardState state, EventLog log, WaitingOrders orders, QuotaMover mover) {
         this.state = state;
         postings = state.postings();
         pending = state.pending();
@@ -83,7 +83,7 @@ public final class Lifecycle {
         withdrawnRows = new WithdrawnRows(state, log, orders, cancels);
         amends = new Amends(state, log, maintenance, withdrawnRows);
         sweep = new WithdrawalSweep(state, orders, withdrawnRows);
-        state.store().addScalar("lifecycle.sweptLast", () -> sweptLast, value -> sweptLast = value);
+        state.store().addScalar("scheduler.sweptLast", () -> sweptLast, value -> sweptLast = value);
         deferredCancels = new DeferredCancels(state);
         accountWithdrawals = new AccountWithdrawals(state, log, sweep, deferredCancels);
         appliedMassCancels = new AppliedMassCancels(state);
@@ -97,13 +97,13 @@ public final class Lifecycle {
         operatorCutoffs = new OperatorCutoffs(state, log, sweep);
         earlyCancels = new EarlyCancels(state);
         remoteOrders = new RemoteOrders(state, log);
-        postingScan = new RowScan(state.store(), "lifecycle.postingScan", postings);
-        pendingScan = new RowScan(state.store(), "lifecycle.pendingScan", pending);
+        postingScan = new RowScan(state.store(), "scheduler.postingScan", postings);
+        pendingScan = new RowScan(state.store(), "scheduler.pendingScan", pending);
         bookScan =
-                new RowScan(state.store(), "lifecycle.bookScan", state.books().getRows());
+                new RowScan(state.store(), "scheduler.bookScan", state.books().getRows());
         state.store()
                 .addScalar(
-                        "lifecycle.scannedTransitionCount",
+                        "scheduler.scannedTransitionCount",
                         () -> scannedTransitionCount,
                         value -> scannedTransitionCount = value);
     }

@@ -1,4 +1,4 @@
-package dev.mulberry.engine.policy;
+package dev.mulberry.engine.order;
 
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
@@ -14,6 +14,12 @@ import dev.mulberry.engine.matching.Matcher;
 import dev.mulberry.engine.matching.Order;
 import dev.mulberry.engine.matching.SearchLimit;
 import dev.mulberry.engine.matching.WaitingOrders;
+import dev.mulberry.engine.policy.BlockDetector;
+import dev.mulberry.engine.policy.Policies;
+import dev.mulberry.engine.policy.QuotaGranter;
+import dev.mulberry.engine.policy.QuotaMover;
+import dev.mulberry.engine.policy.QuotaRequester;
+import dev.mulberry.engine.policy.ReserveAllocator;
 import dev.mulberry.engine.state.IntMap;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Side;

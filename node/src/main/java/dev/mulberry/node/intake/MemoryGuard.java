@@ -1,4 +1,4 @@
-package dev.mulberry.node.feed;
+package dev.mulberry.node.intake;
 
 import dev.mulberry.engine.EngineMemory;
 import dev.mulberry.engine.ShardEngine;
@@ -19,7 +19,7 @@ import org.agrona.DirectBuffer;
  * <p>Few orders, amends and cancels take a row for long, so an account at its limit may send them while their table is small.
  * A cancel that stops something is always admitted, because its target bounds it.
  */
-final class MemoryGuard {
+public final class MemoryGuard {
     /** Other cancels may exceed the limit by this fraction: their target may be in flight, or wait at another site. */
     private static final int CANCEL_ALLOWANCE_DIVISOR = 2;
 
@@ -38,12 +38,12 @@ final class MemoryGuard {
     /** The end of this site's log when {@link #liveScopes} was last cleared. */
     private long scannedIndex;
 
-    MemoryGuard(EngineMemoryBudget budget) {
+    public MemoryGuard(EngineMemoryBudget budget) {
         this.budget = budget;
     }
 
     /** @param refusable false for a cancel, and for a request that an earlier leader may have run */
-    Verdict checkCommand(ShardEngine engine, int accountId, DirectBuffer command, boolean refusable) {
+    public Verdict checkCommand(ShardEngine engine, int accountId, DirectBuffer command, boolean refusable) {
         if (command.capacity() < MIN_COMMAND_BYTES) {
             return Verdict.ADMITTED;
         }

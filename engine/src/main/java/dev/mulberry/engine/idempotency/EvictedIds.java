@@ -1,4 +1,4 @@
-package dev.mulberry.engine.ledger;
+package dev.mulberry.engine.idempotency;
 
 import static dev.mulberry.engine.state.Table.NO_ROW;
 

@@ -1,4 +1,4 @@
-package dev.mulberry.engine.policy;
+package dev.mulberry.engine.order;
 
 import static dev.mulberry.engine.state.Table.NO_ROW;
 

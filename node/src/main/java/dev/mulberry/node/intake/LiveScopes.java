@@ -1,4 +1,4 @@
-package dev.mulberry.node.feed;
+package dev.mulberry.node.intake;
 
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.command.MassCancelCommandDecoder;

@@ -1,4 +1,4 @@
-package dev.mulberry.node.feed;
+package dev.mulberry.node.intake;
 
 import dev.mulberry.engine.CommandWriter;
 import dev.mulberry.engine.command.MassCancelCommandDecoder;
@@ -23,7 +23,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * client could be told that its retry was refused when that was the copy that ran. The gateways' windows bound the
  * queue.
  */
-final class CommandIntake {
+public final class CommandIntake {
     /** Gateways refuse orders long before this is reached, unless very many of them load one shard. */
     private static final int MAX_UNAPPLIED_BYTES = 8 << 20;
 
@@ -31,7 +31,7 @@ final class CommandIntake {
     private static final long OWN_COMMAND = 0;
 
     private final LongArrayQueue commandNumbers = new LongArrayQueue();
-    private final ArrayDeque<Subscription> senders = new ArrayDeque<>();
+    private final ArrayDeque<CommandSender> senders = new ArrayDeque<>();
     private final LongArrayQueue accountIds = new LongArrayQueue();
     private final LongArrayQueue requestIds = new LongArrayQueue();
 
@@ -40,13 +40,13 @@ final class CommandIntake {
     private final DiskReserveGuard diskReserve;
     private final MemoryGuard memoryGuard;
 
-    CommandIntake(Shard shard) {
+    public CommandIntake(Shard shard) {
         this.shard = shard;
         diskReserve = new DiskReserveGuard(shard);
         memoryGuard = new MemoryGuard(shard.getNodeContext().getEngineMemory());
     }
 
-    void submitCommand(Subscription sender, CommandDecoder command, DirectBuffer commandBytes) {
+    public void submitCommand(CommandSender sender, CommandDecoder command, DirectBuffer commandBytes) {
         long commandNumber = command.commandNumber();
         if (command.repeatOnly() == 1
                 && !shard.getEngine().mayHaveRun(command.accountId(), command.requestId(), command.instrumentId())) {
@@ -81,7 +81,7 @@ final class CommandIntake {
         }
     }
 
-    private void proposeCommand(Subscription sender, CommandDecoder command, DirectBuffer commandBytes) {
+    private void proposeCommand(CommandSender sender, CommandDecoder command, DirectBuffer commandBytes) {
         commandNumbers.addLong(command.commandNumber());
         senders.add(sender);
         accountIds.addLong(command.accountId());
@@ -113,32 +113,33 @@ final class CommandIntake {
     }
 
     private static DirectBuffer copyAsRefused(DirectBuffer withdrawal) {
-        UnsafeBuffer copy = new UnsafeBuffer(BatchReader.copyBytes(withdrawal, 0, withdrawal.capacity()));
+        UnsafeBuffer copy = new UnsafeBuffer(new byte[withdrawal.capacity()]);
+        copy.putBytes(0, withdrawal, 0, withdrawal.capacity());
         new MassCancelCommandEncoder()
                 .wrap(copy, MessageHeaderDecoder.ENCODED_LENGTH)
                 .atAllSites(CommandWriter.REFUSED_WITHDRAWAL);
         return copy;
     }
 
-    void submitOwnCommand(DirectBuffer command, int length) {
+    public void submitOwnCommand(DirectBuffer command, int length) {
         commandNumbers.addLong(OWN_COMMAND);
         shard.propose(command, 0, length);
     }
 
     /** Returns whether an outcome is that of a gateway's command, and not of a deferred cancel that runs before it. */
-    boolean isApplying(int accountId, long requestId) {
+    public boolean isApplying(int accountId, long requestId) {
         return hasCurrentSender() && accountIds.peekLong() == accountId && requestIds.peekLong() == requestId;
     }
 
-    Subscription getCurrentSender() {
+    public CommandSender getCurrentSender() {
         return senders.element();
     }
 
-    long getCurrentCommandNumber() {
+    public long getCurrentCommandNumber() {
         return commandNumbers.peekLong();
     }
 
-    void completeCurrentCommand() {
+    public void completeCurrentCommand() {
         if (hasCurrentSender()) {
             senders.remove().onCommandApplied(commandNumbers.peekLong());
             accountIds.pollLong();
@@ -147,7 +148,7 @@ final class CommandIntake {
         commandNumbers.pollLong();
     }
 
-    void clear() {
+    public void clear() {
         commandNumbers.clear();
         senders.clear();
         accountIds.clear();

@@ -1,4 +1,4 @@
-package dev.mulberry.engine.policy;
+package dev.mulberry.engine.order;
 
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.site.ShardClock;

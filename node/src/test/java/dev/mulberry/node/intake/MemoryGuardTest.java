@@ -1,4 +1,4 @@
-package dev.mulberry.node.feed;
+package dev.mulberry.node.intake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

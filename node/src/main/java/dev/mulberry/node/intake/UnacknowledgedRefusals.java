@@ -1,4 +1,4 @@
-package dev.mulberry.node.feed;
+package dev.mulberry.node.intake;
 
 import org.agrona.collections.Long2LongHashMap;
 
@@ -6,7 +6,7 @@ import org.agrona.collections.Long2LongHashMap;
  * The accounts of one subscription with a refused mass cancel whose refusal the gateway has yet to process. Their postings and
  * orders in transit must be refused too, because the retry of that mass cancel would end them.
  */
-final class UnacknowledgedRefusals {
+public final class UnacknowledgedRefusals {
     private static final long NO_COMMAND = -1;
 
     private final Long2LongHashMap commandNumbersByAccount = new Long2LongHashMap(NO_COMMAND);
@@ -18,7 +18,7 @@ final class UnacknowledgedRefusals {
         lastCommandNumber = commandNumber;
     }
 
-    void acknowledgeBefore(long commandNumber) {
+    public void acknowledgeBefore(long commandNumber) {
         firstUnansweredNumber = commandNumber;
         if (lastCommandNumber < commandNumber && !commandNumbersByAccount.isEmpty()) {
             commandNumbersByAccount.clear();

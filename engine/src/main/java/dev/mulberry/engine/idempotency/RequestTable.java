@@ -1,4 +1,4 @@
-package dev.mulberry.engine.ledger;
+package dev.mulberry.engine.idempotency;
 
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.site.Controls;
@@ -8,6 +8,7 @@ import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.CacheLineLoader;
 import dev.mulberry.engine.state.RecentTable;
+import dev.mulberry.engine.state.RequestRows;
 import dev.mulberry.engine.state.RowMeter;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.Table;
@@ -39,6 +40,9 @@ public final class RequestTable {
 
     /** Under earlier rules, a replacement site answers a request again that its predecessor rejected, or that was cancelled since. */
     public static final int PREDECESSOR_ANSWER_RULES_VERSION = 5;
+
+    /** Under earlier rules, an evicted id stands for all lower ids of its account. */
+    private static final int ID_RANGE_RULES_VERSION = 4;
 
     /** Rules version 4 ignores the lower half of a floor of at least {@link #MIN_CLOCK_ID}. */
     private static final int WHOLE_FLOOR_RULES_VERSION = 5;
@@ -107,7 +111,7 @@ public final class RequestTable {
     private final Controls controls;
     private final EngineSettings settings;
 
-    RequestTable(
+    public RequestTable(
             StateStore store,
             ShardClock clock,
             OriginLogs logs,
@@ -190,12 +194,12 @@ public final class RequestTable {
         return entries.getCount();
     }
 
-    void prefetchAccount(int accountId, CacheLineLoader loader) {
+    public void prefetchAccount(int accountId, CacheLineLoader loader) {
         loader.addLine(accounts.getAddress(accountId));
     }
 
     /** Adds the accounts of the entries that the next {@code requestCount} requests will evict. */
-    void prefetchEvictions(int requestCount, CacheLineLoader loader) {
+    public void prefetchEvictions(int requestCount, CacheLineLoader loader) {
         if (requestCount > 0 && isEvictionDue()) {
             for (int index = 0; index < requestCount * EVICTIONS_PER_APPEND; index++) {
                 prefetchAccount(RequestRows.unpackAccountId(entries.getFirstKeyAt(index)), loader);
@@ -217,7 +221,7 @@ public final class RequestTable {
 
     /** Makes sure that no unknown request of the account with {@code requestId} ever runs. */
     public void markEvicted(int accountId, long requestId) {
-        if (controls.getRulesVersion() < Withdrawals.FIRST_RULES_VERSION) {
+        if (controls.getRulesVersion() < ID_RANGE_RULES_VERSION) {
             raiseFloor(accountId, requestId);
         } else {
             raiseHighestId(accountId, requestId);
@@ -325,7 +329,7 @@ public final class RequestTable {
         if (requestId > floor) {
             return false;
         }
-        boolean isClockRange = floor >= MIN_CLOCK_ID && controls.getRulesVersion() >= Withdrawals.FIRST_RULES_VERSION;
+        boolean isClockRange = floor >= MIN_CLOCK_ID && controls.getRulesVersion() >= ID_RANGE_RULES_VERSION;
         return requestId > (isClockRange ? floor / 2 : 0);
     }
 

@@ -1,4 +1,4 @@
-package dev.mulberry.engine.policy;
+package dev.mulberry.engine.order;
 
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
@@ -11,6 +11,10 @@ import dev.mulberry.engine.matching.Matcher;
 import dev.mulberry.engine.matching.Order;
 import dev.mulberry.engine.matching.SearchLimit;
 import dev.mulberry.engine.matching.WaitingOrders;
+import dev.mulberry.engine.policy.Discount;
+import dev.mulberry.engine.policy.QuotaGranter;
+import dev.mulberry.engine.policy.QuotaMover;
+import dev.mulberry.engine.policy.QuotaRequester;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.state.WorkBudget;
 import dev.mulberry.protocol.Reason;
@@ -401,7 +405,7 @@ final class OrderExecutor {
         }
         orders.setTimer(row, Math.min(timeNanos, getWaitEndNanos(row)) + delayNanos);
         if (state.controls().getRulesVersion() >= QuotaGranter.PRICED_WITHHOLDING_RULES_VERSION) {
-            orders.markGathering(row);
+            orders.markAwaitingQuota(row);
         }
     }
 

@@ -1,4 +1,4 @@
-package dev.mulberry.engine.policy;
+package dev.mulberry.engine.order;
 
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
@@ -8,6 +8,9 @@ import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.matching.Matcher;
 import dev.mulberry.engine.matching.Order;
 import dev.mulberry.engine.matching.SearchLimit;
+import dev.mulberry.engine.policy.Discount;
+import dev.mulberry.engine.policy.Policies;
+import dev.mulberry.engine.policy.QuotaMover;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.SumTrees;
 
