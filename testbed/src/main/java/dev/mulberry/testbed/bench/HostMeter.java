@@ -1,12 +1,15 @@
 package dev.mulberry.testbed.bench;
 
+import dev.mulberry.testbed.record.Observations.CpuUsage;
 import dev.mulberry.testbed.record.Observations.HostUsage;
+import dev.mulberry.testbed.record.Observations.ThreadCpu;
 import dev.mulberry.testbed.record.Observations.ThreadUsage;
 import dev.mulberry.testbed.venue.RunClock;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,16 +18,48 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Measures steal time, TCP segments and the CPU time of each kind of thread, from Linux's /proc. */
+/** Measures idle and steal time, context switches, TCP segments and the CPU time of each thread, from Linux's /proc. */
 final class HostMeter {
     private static final Path STAT_FILE = Path.of("/proc/stat");
+    private static final int IDLE_COLUMN = 4;
+    private static final int IO_WAIT_COLUMN = 5;
     private static final int STEAL_COLUMN = 8;
     private static final double TICKS_PER_SECOND = 100;
+
+    // The columns of a thread's stat file that follow its name.
+    private static final int MINOR_FAULTS_COLUMN = 7;
+    private static final int USER_TICKS_COLUMN = 11;
+    private static final int KERNEL_TICKS_COLUMN = 12;
 
     /** The node's name before a thread's name, and the numbers in it. */
     private static final Pattern INSTANCE_PARTS = Pattern.compile("^[a-c]\\d+/|[-#]?\\d+");
 
-    private record ThreadSample(String kind, long runningNanos, long waitingNanos) {}
+    private record HostSample(int cpuCount, long idleTicks, long stealTicks, long switchCount, long segmentCount) {}
+
+    private record ThreadSample(
+            String name,
+            long runningNanos,
+            long waitingNanos,
+            long switchCount,
+            long userTicks,
+            long kernelTicks,
+            long faultCount) {
+        static final ThreadSample ZERO = new ThreadSample("", 0, 0, 0, 0, 0, 0);
+
+        /** The scheduler's total is exact, and the timer's samples only divide it. */
+        ThreadCpu subtract(ThreadSample first) {
+            long cpuNanos = runningNanos - first.runningNanos;
+            long kernelTickCount = kernelTicks - first.kernelTicks;
+            long tickCount = kernelTickCount + userTicks - first.userTicks;
+            return new ThreadCpu(
+                    name,
+                    cpuNanos,
+                    tickCount == 0 ? 0 : cpuNanos / tickCount * kernelTickCount,
+                    waitingNanos - first.waitingNanos,
+                    switchCount - first.switchCount,
+                    faultCount - first.faultCount);
+        }
+    }
 
     private HostMeter() {}
 
@@ -35,30 +70,54 @@ final class HostMeter {
         }
         // Reading hundreds of files takes CPU time, so it is done while the cluster is still idle.
         Map<File, ThreadSample> initialThreads = sampleThreads();
-        long initialSegmentCount = readSentSegmentCount();
+        sampleHost();
         clock.sleepUntilMillis(0);
-        long initialStealTicks = readStealTicks();
+        HostSample first = sampleHost();
+        long startNanos = clock.getElapsedNanos();
         clock.sleepUntilMillis(endMillis);
-        double seconds = endMillis / 1e3;
-        double stealCores = (readStealTicks() - initialStealTicks) / TICKS_PER_SECOND / seconds;
-        long segmentCount = readSentSegmentCount() - initialSegmentCount;
-        Map<String, ThreadUsage> threads = new TreeMap<>();
-        sampleThreads().forEach((directory, last) -> {
-            ThreadSample first = initialThreads.getOrDefault(directory, new ThreadSample("", 0, 0));
-            ThreadUsage sum = threads.getOrDefault(last.kind(), new ThreadUsage(0, 0));
-            threads.put(
-                    last.kind(),
-                    new ThreadUsage(
-                            sum.cores() + (last.runningNanos() - first.runningNanos()) / 1e9 / seconds,
-                            sum.waitingCores() + (last.waitingNanos() - first.waitingNanos()) / 1e9 / seconds));
-        });
-        threads.values().removeIf(usage -> usage.cores() < 0.005);
-        return Optional.of(new HostUsage(stealCores, segmentCount, threads));
+        HostSample last = sampleHost();
+        double seconds = (clock.getElapsedNanos() - startNanos) / 1e9;
+        List<ThreadCpu> threads = new ArrayList<>();
+        sampleThreads()
+                .forEach((directory, sample) ->
+                        threads.add(sample.subtract(initialThreads.getOrDefault(directory, ThreadSample.ZERO))));
+        threads.removeIf(thread -> thread.cpuNanos() <= 0);
+        return Optional.of(new HostUsage(
+                (last.stealTicks() - first.stealTicks()) / TICKS_PER_SECOND / seconds,
+                last.segmentCount() - first.segmentCount(),
+                sumByKind(threads, endMillis * 1e6),
+                new CpuUsage(
+                        last.cpuCount(),
+                        (last.idleTicks() - first.idleTicks()) / TICKS_PER_SECOND / seconds,
+                        last.switchCount() - first.switchCount(),
+                        threads)));
     }
 
-    private static long readStealTicks() throws IOException {
-        return Long.parseLong(
-                splitFields(Files.readAllLines(STAT_FILE).getFirst()).get(STEAL_COLUMN));
+    private static Map<String, ThreadUsage> sumByKind(List<ThreadCpu> threads, double durationNanos) {
+        Map<String, ThreadUsage> usageByKind = new TreeMap<>();
+        for (ThreadCpu thread : threads) {
+            usageByKind.merge(
+                    INSTANCE_PARTS.matcher(thread.name()).replaceAll(""),
+                    new ThreadUsage(thread.cpuNanos() / durationNanos, thread.runQueueNanos() / durationNanos),
+                    (sum, usage) ->
+                            new ThreadUsage(sum.cores() + usage.cores(), sum.waitingCores() + usage.waitingCores()));
+        }
+        usageByKind.values().removeIf(usage -> usage.cores() < 0.005);
+        return usageByKind;
+    }
+
+    private static HostSample sampleHost() throws IOException {
+        List<String> lines = Files.readAllLines(STAT_FILE);
+        List<String> ticks = splitFields(lines.getFirst());
+        return new HostSample(
+                (int) lines.stream().filter(line -> line.startsWith("cpu")).count() - 1,
+                Long.parseLong(ticks.get(IDLE_COLUMN)) + Long.parseLong(ticks.get(IO_WAIT_COLUMN)),
+                Long.parseLong(ticks.get(STEAL_COLUMN)),
+                lines.stream()
+                        .filter(line -> line.startsWith("ctxt "))
+                        .mapToLong(line -> Long.parseLong(splitFields(line).get(1)))
+                        .sum(),
+                readSentSegmentCount());
     }
 
     private static long readSentSegmentCount() throws IOException {
@@ -84,12 +143,18 @@ final class HostMeter {
 
     private static Optional<ThreadSample> readThread(Path directory) {
         try {
-            String name = Files.readString(directory.resolve("comm")).strip();
-            List<String> fields = splitFields(Files.readString(directory.resolve("schedstat")));
+            String status = Files.readString(directory.resolve("stat"));
+            int nameEnd = status.lastIndexOf(')');
+            List<String> counts = splitFields(status.substring(nameEnd + 2));
+            List<String> times = splitFields(Files.readString(directory.resolve("schedstat")));
             return Optional.of(new ThreadSample(
-                    INSTANCE_PARTS.matcher(name).replaceAll(""),
-                    Long.parseLong(fields.get(0)),
-                    Long.parseLong(fields.get(1))));
+                    status.substring(status.indexOf('(') + 1, nameEnd),
+                    Long.parseLong(times.get(0)),
+                    Long.parseLong(times.get(1)),
+                    Long.parseLong(times.get(2)),
+                    Long.parseLong(counts.get(USER_TICKS_COLUMN)),
+                    Long.parseLong(counts.get(KERNEL_TICKS_COLUMN)),
+                    Long.parseLong(counts.get(MINOR_FAULTS_COLUMN))));
         } catch (IOException _) {
             return Optional.empty();
         }

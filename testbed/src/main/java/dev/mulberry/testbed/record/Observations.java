@@ -50,8 +50,25 @@ public record Observations(
      *
      * @param stealCores the mean number of virtual CPUs that the hypervisor withheld
      * @param threads by kind of thread, for the generator and any local nodes
+     * @param cpu null in a record of release 0.6.0 or earlier
      */
-    public record HostUsage(double stealCores, long tcpSegmentCount, Map<String, ThreadUsage> threads) {}
+    public record HostUsage(
+            double stealCores,
+            long tcpSegmentCount,
+            Map<String, ThreadUsage> threads,
+            @Nullable CpuUsage cpu) {}
+
+    /** The whole host's idle CPUs and context switches, and the threads of the generator and any local nodes. */
+    public record CpuUsage(int cpuCount, double idleCores, long contextSwitchCount, List<ThreadCpu> threads) {}
+
+    /**
+     * What one thread used during the load.
+     *
+     * @param kernelNanos the part of {@code cpuNanos} in the kernel
+     * @param switchCount how often the thread was given a CPU
+     */
+    public record ThreadCpu(
+            String name, long cpuNanos, long kernelNanos, long runQueueNanos, long switchCount, long faultCount) {}
 
     /**
      * Resources that the generator's process, which includes any link emulator, used during the load.

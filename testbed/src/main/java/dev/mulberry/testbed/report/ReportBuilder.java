@@ -10,6 +10,7 @@ import dev.mulberry.testbed.check.Checker;
 import dev.mulberry.testbed.market.Action;
 import dev.mulberry.testbed.record.Observations;
 import dev.mulberry.testbed.record.Observations.ClusterUsage;
+import dev.mulberry.testbed.record.Observations.DurationSummary;
 import dev.mulberry.testbed.record.Observations.GeneratorUsage;
 import dev.mulberry.testbed.record.Observations.HostUsage;
 import dev.mulberry.testbed.record.RunDescription;
@@ -167,6 +168,17 @@ final class ReportBuilder {
                 .put(
                         "tcp_segments_per_request",
                         host == null ? null : totals.divideByTotal((double) host.tcpSegmentCount(), Total.REQUESTS));
+        DurationSummary logCommits =
+                cluster == null ? null : cluster.durations().get("log_commit");
+        report.put(
+                "log_writes_per_request",
+                logCommits == null ? null : totals.divideByTotal((double) logCommits.count(), Total.REQUESTS));
+        new CpuReport(
+                        host == null ? null : host.cpu(),
+                        cluster == null ? Map.of() : cluster.busySharesByLoop(),
+                        durationNanos,
+                        totals.getTotal(Total.REQUESTS))
+                .writeFigures(report);
         report.set("threads", JSON.valueToTree(host == null ? Map.of() : host.threads()));
         report.set("stages", JSON.valueToTree(cluster == null ? Map.of() : cluster.durations()));
         report.set("loop_busy_shares", JSON.valueToTree(cluster == null ? Map.of() : cluster.busySharesByLoop()));

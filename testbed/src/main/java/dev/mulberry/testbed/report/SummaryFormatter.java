@@ -1,6 +1,7 @@
 package dev.mulberry.testbed.report;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 
@@ -10,6 +11,7 @@ final class SummaryFormatter {
 
     private static final double TARGET_FILL_P99_MILLIS = 5;
     private static final double MAX_VALID_STEAL_CORES = 0.5;
+    private static final int ITEMS_PER_LINE = 4;
 
     private final JsonNode report;
     private final StringBuilder text = new StringBuilder();
@@ -29,6 +31,33 @@ final class SummaryFormatter {
                                 formatCount("queued_order_count"),
                                 formatCount("order_rate")));
         appendLine(
+                "Quota",
+                "%s of fills local, %s transfers per 1,000 orders, reclaimed %s"
+                        .formatted(
+                                formatPercent("local_fill_ratio"),
+                                formatNumber("transfers_per_1000_orders", "%.1f", 1),
+                                formatPercent("reclaimed_ratio")));
+        appendLine(
+                "Central book",
+                "%s of its quantity refused, %s of its FOK fills"
+                        .formatted(formatPercent("false_refusal_ratio"), formatPercent("fok_fill_ratio")));
+        appendLine(
+                "History digests",
+                report.required("history_digests").properties().stream()
+                        .map(site -> site.getKey() + " " + site.getValue().asText())
+                        .collect(Collectors.joining(", ")));
+        report.required("lost_sites").forEach(site -> appendLine("Lost site", site.asText()));
+        appendLatency();
+        appendUsage();
+        appendLine("Unanswered", formatCount("unanswered_count"));
+        appendLine("Violations", formatCount("violation_count"));
+        report.required("violation_examples")
+                .forEach(example -> text.append("  ").append(example.asText()).append('\n'));
+        return text.append(describeVerdict()).toString();
+    }
+
+    private void appendLatency() {
+        appendLine(
                 "Fill latency",
                 "p50 %s, p99 %s, p99.9 %s (worst site)"
                         .formatted(
@@ -47,42 +76,52 @@ final class SummaryFormatter {
         appendLine(
                 "Elections",
                 formatCount("election_count") + ", of which " + formatCount("planned_election_count") + " planned");
-        appendLine(
-                "Quota",
-                "%s of fills local, %s transfers per 1,000 orders, reclaimed %s"
-                        .formatted(
-                                formatPercent("local_fill_ratio"),
-                                formatNumber("transfers_per_1000_orders", "%.1f", 1),
-                                formatPercent("reclaimed_ratio")));
-        appendLine(
-                "Central book",
-                "%s of its quantity refused, %s of its FOK fills"
-                        .formatted(formatPercent("false_refusal_ratio"), formatPercent("fok_fill_ratio")));
-        appendLine(
-                "Per request",
-                "CPU %s, disk %s, WAN %s"
-                        .formatted(
-                                formatNumber("cpu_us_per_request", "%,.1f us", 1),
-                                formatNumber("disk_bytes_per_request", "%,.0f B", 1),
-                                formatNumber("wan_bytes_per_request", "%,.0f B", 1)));
+    }
+
+    private void appendUsage() {
         appendLine(
                 "Cores",
-                "nodes %s, generator %s, withheld by the host %s"
+                "nodes %s, generator %s, withheld by the host %s, idle %s"
                         .formatted(
                                 formatNumber("node_cores", "%.1f", 1),
                                 formatNumber("generator_cores", "%.1f", 1),
-                                formatNumber("host_steal_cores", "%.2f", 1)));
+                                formatNumber("host_steal_cores", "%.2f", 1),
+                                formatNumber("host_idle_share", "%.1f%%", 100)));
         appendLine(
-                "History digests",
-                report.required("history_digests").properties().stream()
-                        .map(site -> site.getKey() + " " + site.getValue().asText())
-                        .collect(Collectors.joining(", ")));
-        report.required("lost_sites").forEach(site -> appendLine("Lost site", site.asText()));
-        appendLine("Unanswered", formatCount("unanswered_count"));
-        appendLine("Violations", formatCount("violation_count"));
-        report.required("violation_examples")
-                .forEach(example -> text.append("  ").append(example.asText()).append('\n'));
-        return text.append(describeVerdict()).toString();
+                "Per request",
+                "disk %s, WAN %s, %s context switches, %s segments, %s log writes"
+                        .formatted(
+                                formatNumber("disk_bytes_per_request", "%,.0f B", 1),
+                                formatNumber("wan_bytes_per_request", "%,.0f B", 1),
+                                formatNumber("context_switches_per_request", "%.2f", 1),
+                                formatNumber("tcp_segments_per_request", "%.2f", 1),
+                                formatNumber("log_writes_per_request", "%.3f", 1)));
+        appendLine(
+                "CPU per request",
+                "useful %s, spinning and waking %s, nodes %s, whole host %s"
+                        .formatted(
+                                formatNumber("useful_cpu_us_per_request", "%,.1f us", 1),
+                                formatNumber("waiting_cpu_us_per_request", "%,.1f", 1),
+                                formatNumber("cpu_us_per_request", "%,.1f", 1),
+                                formatNumber("host_cpu_us_per_request", "%,.1f", 1)));
+        List<String> roles = report.required("cpu_by_role").properties().stream()
+                .map(role -> String.format(
+                        Locale.ROOT,
+                        "%s %.1f+%.1f (%.0f%%)",
+                        role.getKey(),
+                        role.getValue().required("user_us").asDouble(),
+                        role.getValue().required("kernel_us").asDouble(),
+                        100 * role.getValue().required("busiest_share").asDouble()))
+                .toList();
+        appendItems("By role", "user+kernel us (busiest thread): ", roles);
+    }
+
+    /** Appends {@code items} after {@code heading}, on as many lines as they need. */
+    private void appendItems(String label, String heading, List<String> items) {
+        for (int start = 0; start < items.size(); start += ITEMS_PER_LINE) {
+            String line = String.join(", ", items.subList(start, Math.min(items.size(), start + ITEMS_PER_LINE)));
+            appendLine(start == 0 ? label : "", start == 0 ? heading + line : line);
+        }
     }
 
     private String describeVerdict() {
