@@ -170,7 +170,6 @@ final class BenchCommand implements Callable<Integer> {
                 openInstant,
                 threadCount,
                 directToLeaders,
-                /* forcePolling= */ false,
                 /* cancelEarlierPostings= */ traceFile == null,
                 policySettings);
         return new Benchmark(

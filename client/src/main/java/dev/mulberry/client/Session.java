@@ -71,7 +71,17 @@ public final class Session implements AutoCloseable {
      * does not block meanwhile, which saves a wake-up per answer and takes a whole core.
      */
     public void startPolling(BooleanSupplier poller) {
-        driver.getLoop().startPolling(poller);
+        startPolling(Duration.ZERO, poller);
+    }
+
+    /**
+     * Like {@link #startPolling(BooleanSupplier)}, but the loop sleeps until {@code interval} has passed since its previous
+     * check. All sessions of the loop then share one wake-up per interval, and each answer waits half an interval on average.
+     *
+     * @throws IllegalArgumentException if {@code interval} is negative or above 10 ms, which would delay the sessions' timers
+     */
+    public void startPolling(Duration interval, BooleanSupplier poller) {
+        driver.getLoop().startPolling(interval, poller);
     }
 
     /**

@@ -10,7 +10,7 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.sql.Connection;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,7 +22,6 @@ import java.util.random.RandomGenerator;
 @SuppressWarnings("FutureReturnValueIgnored") // The scan runs until the event loop ends.
 final class SessionLoop {
     private static final long TICK_MILLIS = 10;
-    private static final int PAUSES_PER_POLL = 40;
 
     private final SingleThreadIoEventLoop eventLoop;
     private final Bootstrap bootstrap;
@@ -98,27 +97,12 @@ final class SessionLoop {
         };
     }
 
-    /** See {@link Session#startPolling}. */
-    void startPolling(BooleanSupplier poller) {
-        eventLoop.execute(new Runnable() {
-            private final Runnable resubmission = this::submitTask;
-
-            private void submitTask() {
-                eventLoop.execute(this);
-            }
-
-            @Override
-            public void run() {
-                if (!eventLoop.isShuttingDown() && poller.getAsBoolean()) {
-                    // Leaves the core to its other hardware thread for a microsecond.
-                    for (int count = 0; count < PAUSES_PER_POLL && eventLoop.pendingTasks() == 0; count++) {
-                        Thread.onSpinWait();
-                    }
-                    // A task that submitted itself directly would run again before the loop reads its sockets.
-                    eventLoop.executeAfterEventLoopIteration(resubmission);
-                }
-            }
-        });
+    /** See {@link Session#startPolling(Duration, BooleanSupplier)}. */
+    void startPolling(Duration interval, BooleanSupplier poller) {
+        if (interval.isNegative() || interval.compareTo(Duration.ofMillis(TICK_MILLIS)) > 0) {
+            throw new IllegalArgumentException("interval must be between 0 and " + TICK_MILLIS + " ms: " + interval);
+        }
+        eventLoop.execute(new PollingTask(eventLoop, interval.toNanos(), poller));
     }
 
     /** Runs the calls already queued, and then closes the sessions. */

@@ -1,7 +1,6 @@
 package dev.mulberry.testbed.bench;
 
 import dev.mulberry.server.config.ClusterConfiguration;
-import dev.mulberry.testbed.cluster.CpuLayout;
 import dev.mulberry.testbed.cluster.LocalCluster;
 import dev.mulberry.testbed.cluster.LocalClusterOptions;
 import dev.mulberry.testbed.record.RecordFiles;
@@ -51,9 +50,7 @@ public record Benchmark(
         console.accept("Starting " + options.getNodeIds().size() + " nodes in " + options.directory());
         RunReport report;
         try (LocalCluster cluster = LocalCluster.start(options)) {
-            boolean hasGeneratorCpus =
-                    !CpuLayout.getGeneratorCpus(cluster.getConfiguration()).isEmpty();
-            warmUpGenerator(options.siteCount(), WARM_UP_LOAD.withForcePolling(hasGeneratorCpus));
+            warmUpGenerator(options.siteCount());
             cluster.waitUntilReady(START_TIMEOUT);
             RunRecord record = recordLocalRun(new LocalTarget(cluster, options, faults, console));
             // The kernel takes seconds to free the nodes' memory, which the check need not wait for.
@@ -69,7 +66,7 @@ public record Benchmark(
 
     public RunReport runOnExistingCluster(ClusterConfiguration configuration) throws IOException, InterruptedException {
         Files.createDirectories(outputDirectory);
-        warmUpGenerator(configuration.topology().getSiteCount(), WARM_UP_LOAD);
+        warmUpGenerator(configuration.topology().getSiteCount());
         return writeResults(LoadRun.recordRun(() -> configuration, schedule.join(), load, console));
     }
 
@@ -85,7 +82,7 @@ public record Benchmark(
     }
 
     /** The measured cluster must see no traffic before the open, so the warm-up has a small cluster of its own. */
-    private void warmUpGenerator(int siteCount, LoadOptions warmUpLoad) throws IOException, InterruptedException {
+    private void warmUpGenerator(int siteCount) throws IOException, InterruptedException {
         if (!warmUp) {
             return;
         }
@@ -107,7 +104,7 @@ public record Benchmark(
         try (LocalCluster cluster = LocalCluster.start(options)) {
             cluster.waitUntilReady(START_TIMEOUT);
             LocalTarget target = new LocalTarget(cluster, options, FaultSchedule.EMPTY, console);
-            LoadRun.recordRun(target, Schedule.generate(workload), warmUpLoad, _ -> {})
+            LoadRun.recordRun(target, Schedule.generate(workload), WARM_UP_LOAD, _ -> {})
                     .close();
         }
         IoUtil.delete(options.directory().toFile(), /* ignoreFailures= */ false);

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * @param openInstant the wall time of the open, which several generators must share; null to open when ready
  * @param threadCount the number of client event loops, or 0 to derive it from the request rate
  * @param directToLeaders whether each account has a session on every node that leads shards
- * @param forcePolling whether the event loops poll even without CPUs of their own, so that a warm-up compiles that path
  * @param cancelEarlierPostings whether to start from empty books on a cluster that has been used before
  * @param policySettings the quota policy settings to change before the set-up
  */
@@ -22,7 +21,6 @@ public record LoadOptions(
         @Nullable Instant openInstant,
         int threadCount,
         boolean directToLeaders,
-        boolean forcePolling,
         boolean cancelEarlierPostings,
         Map<String, String> policySettings) {
 
@@ -34,18 +32,6 @@ public record LoadOptions(
 
     /** Returns the options of a single generator with the venue's current policy. */
     public static LoadOptions createDefault(String title) {
-        return new LoadOptions(title, GeneratorPartition.ALL, null, 0, false, false, true, Map.of());
-    }
-
-    LoadOptions withForcePolling(boolean newForcePolling) {
-        return new LoadOptions(
-                title,
-                partition,
-                openInstant,
-                threadCount,
-                directToLeaders,
-                newForcePolling,
-                cancelEarlierPostings,
-                policySettings);
+        return new LoadOptions(title, GeneratorPartition.ALL, null, 0, false, true, Map.of());
     }
 }

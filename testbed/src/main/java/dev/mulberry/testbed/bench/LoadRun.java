@@ -99,9 +99,6 @@ final class LoadRun {
             NodeHistograms initialHistograms = target.scrapeHistograms();
             List<Integer> allCpus = CpuAffinity.getCurrentCpus();
             leaveCpusOfNodes(generator);
-            if (options.forcePolling()) {
-                generator.enablePolling();
-            }
             clock = createClock();
             ProgressDisplay display = generator.startLoad(clock);
             observations = new LoadObserver(

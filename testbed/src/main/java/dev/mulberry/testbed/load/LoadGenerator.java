@@ -153,11 +153,6 @@ public final class LoadGenerator implements AutoCloseable {
         }
     }
 
-    /** Makes the event loops take the path of {@link #dedicateCpus} on shared CPUs, so that a warm-up compiles it. */
-    public void enablePolling() {
-        loops.forEach(LoadLoop::enablePolling);
-    }
-
     /** Starts sending the timed requests, and returns at once. */
     public ProgressDisplay startLoad(RunClock clock) {
         ProgressDisplay display = progress.startDisplay();

@@ -6,12 +6,14 @@ import dev.mulberry.client.session.LeaderRoute;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.server.os.CpuAffinity;
+import dev.mulberry.server.os.Posix;
 import dev.mulberry.testbed.record.RequestTable;
 import dev.mulberry.testbed.record.Response;
 import dev.mulberry.testbed.record.ResponseLog;
 import dev.mulberry.testbed.venue.ClientRequests;
 import dev.mulberry.testbed.venue.RunClock;
 import dev.mulberry.testbed.venue.VenueMapping;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -24,24 +26,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends and records for the sessions of one client event loop. It is filled by one thread before the set-up, and runs
- * on the event loop from then on. A late timer delays a request but never its intended time, so the delay is measured.
+ * on the event loop from then on. A late tick delays a request but never its intended time, so the delay is measured.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A timer's only result is that requests are sent.
 final class LoadLoop {
-    /** Bounds the timer wake-ups, whose cost would otherwise be taken from nodes on the same host. */
-    private static final long MIN_TIMER_NANOS = 50_000;
+    /** Requests wait for the next tick and answers for the next read. Both waits count as latency. */
+    private static final Duration POLL_INTERVAL = Duration.ofNanos(100_000);
 
     /** Lets the loop read answers during a backlog, yet is large enough for each session's requests to share a write. */
-    private static final int MAX_REQUESTS_PER_TIMER = 16_384;
+    private static final int MAX_REQUESTS_PER_POLL = 16_384;
 
     /** Requests are built this many at a time, so that the cache misses on their rows and instruments overlap. */
     private static final int PREPARED_COUNT = 32;
 
-    private static final long FINISHED = -1;
-    /** A few fast sessions send at this interval, so that their requests share writes. The wait counts as latency. */
-    private static final long BATCH_INTERVAL_NANOS = 100_000;
-
-    private static final int MAX_BATCHING_SESSION_COUNT = 8;
     private static final long SET_UP_RETRY_MILLIS = 50;
 
     private final RequestTable requests;
@@ -60,8 +57,6 @@ final class LoadLoop {
     private int preparedEnd;
     private volatile boolean timed;
     private volatile boolean stopped;
-    private boolean spinning;
-    private long nextPollNanos;
 
     LoadLoop(RequestTable requests, VenueMapping mapping, LoadProgress progress) {
         this.requests = requests;
@@ -106,17 +101,9 @@ final class LoadLoop {
                 getEventLoop());
     }
 
-    /** Moves this loop to {@code cpu}, where it polls for the next request's time instead of setting a timer. */
     void dedicateCpu(int cpu) {
         if (getUnsentCount() > 0) {
-            getEventLoop().execute(() -> spinning = CpuAffinity.restrictCurrentThread(List.of(cpu)));
-        }
-    }
-
-    /** Makes this loop poll although it has no CPU of its own. */
-    void enablePolling() {
-        if (getUnsentCount() > 0) {
-            getEventLoop().execute(() -> spinning = true);
+            getEventLoop().execute(() -> CpuAffinity.restrictCurrentThread(List.of(cpu)));
         }
     }
 
@@ -124,13 +111,8 @@ final class LoadLoop {
         log.getResponses().setOpenNanos(clock.openNanos());
         timed = true;
         if (getUnsentCount() > 0) {
-            getEventLoop().execute(() -> {
-                if (spinning) {
-                    getSession(log.getRequestIndex(0)).startPolling(() -> pollRequests(clock));
-                } else {
-                    sendAndSetTimer(clock);
-                }
-            });
+            getEventLoop().execute(Posix::requestPreciseTimers);
+            getSession(log.getRequestIndex(0)).startPolling(POLL_INTERVAL, () -> sendDueRequests(clock));
         }
     }
 
@@ -163,37 +145,21 @@ final class LoadLoop {
         }
     }
 
-    private boolean pollRequests(RunClock clock) {
+    /** Returns false once no request is left. */
+    private boolean sendDueRequests(RunClock clock) {
         long nowNanos = clock.getElapsedNanos();
-        if (nowNanos < nextPollNanos) {
-            return true;
-        }
-        nextPollNanos = nowNanos + (sessionsByKey.size() <= MAX_BATCHING_SESSION_COUNT ? BATCH_INTERVAL_NANOS : 0);
-        return sendDueRequests(clock) != FINISHED;
-    }
-
-    private void sendAndSetTimer(RunClock clock) {
-        long delayNanos = sendDueRequests(clock);
-        if (delayNanos != FINISHED) {
-            getEventLoop().schedule(() -> sendAndSetTimer(clock), delayNanos, TimeUnit.NANOSECONDS);
-        }
-    }
-
-    /** Returns the delay until the next call, or {@link #FINISHED}. */
-    private long sendDueRequests(RunClock clock) {
-        long nowNanos = clock.getElapsedNanos();
-        for (int count = 0; count < MAX_REQUESTS_PER_TIMER; count++) {
+        for (int count = 0; count < MAX_REQUESTS_PER_POLL; count++) {
             if (sentCount == log.getRequestCount() || stopped) {
-                return FINISHED;
+                return false;
             }
             int slot = prepareNextRequest();
             long lagNanos = nowNanos - preparedTimesNanos[slot];
             if (lagNanos < 0) {
-                return Math.max(MIN_TIMER_NANOS, -lagNanos);
+                break;
             }
             sendRequest(slot, lagNanos);
         }
-        return 0;
+        return true;
     }
 
     /** Returns the slot of the next unsent request. */
