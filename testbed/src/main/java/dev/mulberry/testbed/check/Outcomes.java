@@ -24,6 +24,7 @@ public final class Outcomes {
     private final long[] confirmedNanos;
     private final long[] finalNanos;
     private final long[] filledQuantities;
+    private final int[] fillCounts;
     private final double[] notionals;
     private final byte[] flags;
     private final byte[] reasons;
@@ -35,6 +36,7 @@ public final class Outcomes {
         confirmedNanos = firstResponseNanos.clone();
         finalNanos = firstResponseNanos.clone();
         filledQuantities = new long[requestCount];
+        fillCounts = new int[requestCount];
         notionals = new double[requestCount];
         flags = new byte[requestCount];
         reasons = new byte[requestCount];
@@ -60,6 +62,10 @@ public final class Outcomes {
 
     public long getFilledQuantity(int index) {
         return filledQuantities[index];
+    }
+
+    public int getFillCount(int index) {
+        return fillCounts[index];
     }
 
     /** Returns the sum of scaled price times quantity over the order's fills. */
@@ -119,6 +125,7 @@ public final class Outcomes {
         int index = fill.orderIndex;
         firstFillNanos[index] = Math.min(firstFillNanos[index], fill.acceptedNanos);
         filledQuantities[index] += fill.quantity;
+        fillCounts[index]++;
         notionals[index] += (double) fill.price * fill.quantity;
     }
 

@@ -27,6 +27,9 @@ final class MarketTotals {
         HOT_ORDERS,
         ANSWERED_ORDERS,
         FILLED_ORDERS,
+        CENTRAL_FILLED_ORDERS,
+        FILLS,
+        CENTRAL_FILLS,
         LOCALLY_FILLED_ORDERS,
         QUEUED_ORDERS,
         FILLED_FOK_ORDERS,
@@ -49,6 +52,7 @@ final class MarketTotals {
     private final Outcomes outcomes;
     private final int hotInstrument;
     private final long[] centralQuantities;
+    private final int[] centralFillCounts;
     private final double[] centralNotionals;
     private final List<ShardTotals> shards;
 
@@ -57,6 +61,7 @@ final class MarketTotals {
         this.outcomes = outcomes;
         this.hotInstrument = hotInstrument;
         centralQuantities = new long[requests.getCount()];
+        centralFillCounts = new int[requests.getCount()];
         centralNotionals = new double[requests.getCount()];
         shards = requestsByShard.parallelStream().map(ShardTotals::new).toList();
     }
@@ -75,6 +80,14 @@ final class MarketTotals {
     @Nullable
     Double getRatio(Total numerator, Total denominator) {
         return divideByTotal(getTotal(numerator), denominator);
+    }
+
+    /** Returns the fills per filled order over the central book's, or null if either filled nothing. */
+    @Nullable
+    Double getFillsPerOrderRatio() {
+        Double actual = getRatio(Total.FILLS, Total.FILLED_ORDERS);
+        Double central = getRatio(Total.CENTRAL_FILLS, Total.CENTRAL_FILLED_ORDERS);
+        return actual == null || central == null ? null : actual / central;
     }
 
     long getLastOrderAnswerNanos() {
@@ -101,6 +114,7 @@ final class MarketTotals {
         ShardTotals(IntArrayList requestIndexes) {
             CentralBook book = new CentralBook((orderIndex, price, quantity) -> {
                 centralQuantities[orderIndex] += quantity;
+                centralFillCounts[orderIndex]++;
                 centralNotionals[orderIndex] += (double) price * quantity;
             });
             requestIndexes.forEachInt(index -> book.applyRequest(index, requests.getRequest(index)));
@@ -141,6 +155,9 @@ final class MarketTotals {
             countIf(Total.HOT_ORDERS, requests.getInstrument(index) == hotInstrument);
             countIf(Total.ANSWERED_ORDERS, isAnswered);
             countIf(Total.FILLED_ORDERS, isFilled);
+            countIf(Total.CENTRAL_FILLED_ORDERS, centralQuantities[index] > 0);
+            getSum(Total.FILLS).value += outcomes.getFillCount(index);
+            getSum(Total.CENTRAL_FILLS).value += centralFillCounts[index];
             countIf(Total.LOCALLY_FILLED_ORDERS, isFilled && !outcomes.isQueued(index));
             countIf(Total.QUEUED_ORDERS, outcomes.isQueued(index));
             countIf(Total.FILLED_FOK_ORDERS, isFok && isFilled);

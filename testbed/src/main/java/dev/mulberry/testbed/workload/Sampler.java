@@ -52,6 +52,10 @@ final class Sampler {
         return mean * random.nextExponential();
     }
 
+    double drawLogUniform(double minimum, double maximum) {
+        return minimum * StrictMath.pow(maximum / minimum, random.nextDouble());
+    }
+
     long drawSize(LogNormal distribution) {
         return Math.max(
                 1, Math.round(distribution.median() * StrictMath.exp(distribution.sigma() * random.nextGaussian())));

@@ -36,10 +36,10 @@ public record Workload(WorkloadKind kind, double ordersPerSecond, Duration durat
     @Override
     public Iterator<Request> iterator() {
         RequestStream stream = new RequestStream(this);
-        if (kind == WorkloadKind.BLOCKS) {
-            new BlockMarket(this, stream).scheduleEvents();
-        } else {
-            new ContinuousMarket(this, stream).scheduleEvents();
+        switch (kind) {
+            case BLOCKS -> new BlockMarket(this, stream).scheduleEvents();
+            case LISTS -> new ListMarket(this, stream).scheduleEvents();
+            default -> new ContinuousMarket(this, stream).scheduleEvents();
         }
         return stream;
     }

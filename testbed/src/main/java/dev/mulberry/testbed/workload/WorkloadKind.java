@@ -8,7 +8,8 @@ public enum WorkloadKind {
     SCARCE,
     BLOCKS,
     QUOTES,
-    BURSTY;
+    BURSTY,
+    LISTS;
 
     @Override
     public String toString() {

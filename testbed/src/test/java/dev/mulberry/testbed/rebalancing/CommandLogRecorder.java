@@ -2,7 +2,6 @@ package dev.mulberry.testbed.rebalancing;
 
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
-import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.testbed.workload.Population;
 import dev.mulberry.testbed.workload.Workload;
@@ -39,9 +38,10 @@ final class CommandLogRecorder {
                 Duration.ofSeconds(Long.parseLong(arguments[2])),
                 SEED,
                 Population.create(MAX_SITE_COUNT, Population.DEFAULT_ACCOUNT_COUNT, Integer.parseInt(arguments[3]))));
+        ReplayTotals totals = new ReplayTotals(central);
         List<LoggedEntry> entries = IntStream.range(0, Protocol.MAX_SHARD_COUNT)
                 .parallel()
-                .mapToObj(shard -> recordShard(central, shard))
+                .mapToObj(shard -> recordShard(central, totals, shard))
                 .flatMap(List::stream)
                 .sorted(Comparator.comparingInt(LoggedEntry::timeMillis))
                 .toList();
@@ -60,18 +60,14 @@ final class CommandLogRecorder {
         }
     }
 
-    private static List<LoggedEntry> recordShard(CentralOutcome central, int shard) {
+    private static List<LoggedEntry> recordShard(CentralOutcome central, ReplayTotals totals, int shard) {
         List<LoggedEntry> entries = new ArrayList<>();
-        new ShardReplay(new ReplayTotals(central), (entry, timeMillis) -> {
+        new ShardReplay(totals, (entry, timeMillis) -> {
                     byte[] bytes = new byte[entry.getLength()];
                     entry.getBuffer().getBytes(0, bytes);
                     entries.add(new LoggedEntry((int) timeMillis, shard, bytes));
                 })
-                .run(
-                        central.requestsByShard.get(shard),
-                        PolicySettings.DEFAULT,
-                        Protocol.DEFAULT_PRICE_PROTECTION_BPS,
-                        central.durationMillis);
+                .run(central.requestsByShard.get(shard), central.durationMillis);
         return entries;
     }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.engine.command.PolicyKind;
 import dev.mulberry.engine.settings.PolicySettings;
-import dev.mulberry.protocol.Protocol;
 import dev.mulberry.testbed.workload.Population;
 import dev.mulberry.testbed.workload.Workload;
 import dev.mulberry.testbed.workload.WorkloadKind;
@@ -71,7 +70,8 @@ class ReleasedWorkloadsTest {
                 .mapToLong(requests -> {
                     ShardReplay replay = new ShardReplay(new ReplayTotals(central), (_, _) -> {});
                     replay.setRulesVersion(rulesVersion);
-                    replay.run(requests, POLICY, Protocol.DEFAULT_PRICE_PROTECTION_BPS, central.durationMillis);
+                    replay.setPolicy(POLICY);
+                    replay.run(requests, central.durationMillis);
                     return replay.computeDigest();
                 })
                 .sum());

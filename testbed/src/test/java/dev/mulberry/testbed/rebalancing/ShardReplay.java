@@ -38,6 +38,9 @@ final class ShardReplay {
 
     private static final int SHIPPING_INTERVAL_MILLIS = 4;
     private static final int SET_UP_MILLIS = 5000;
+    private static final int CUT_SITE = 2;
+    private static final int UNREACHABLE_AFTER_MILLIS = 500;
+    private static final int FENCE_AFTER_MILLIS = 2000;
     private static final Set<EventType> URGENT_TYPES =
             EnumSet.of(EventType.CANCEL_PENDING, EventType.QUOTA_REQUESTED, EventType.TRANSFER, EventType.RELEASE);
 
@@ -49,6 +52,9 @@ final class ShardReplay {
     private final ReplayTotals totals;
     private final ObjLongConsumer<EntryWriter> entryObserver;
     private int rulesVersion = EntryWriter.MAX_RULES_VERSION;
+    private PolicySettings policy = PolicySettings.DEFAULT;
+    private int priceProtectionBps = Protocol.DEFAULT_PRICE_PROTECTION_BPS;
+    private long cutMillis = Long.MAX_VALUE;
     private long nowMillis = -SET_UP_MILLIS;
 
     /** Creates a replay that passes each entry of site a, with its time in milliseconds, to {@code entryObserver}. */
@@ -61,6 +67,19 @@ final class ShardReplay {
         this.rulesVersion = rulesVersion;
     }
 
+    void setPolicy(PolicySettings policy) {
+        this.policy = policy;
+    }
+
+    void setPriceProtectionBps(int priceProtectionBps) {
+        this.priceProtectionBps = priceProtectionBps;
+    }
+
+    /** Cuts site c off from {@code cutMillis} to the end of the run. */
+    void setCutMillis(long cutMillis) {
+        this.cutMillis = cutMillis;
+    }
+
     /** Returns the sum of the three origin logs' running hashes. */
     long computeDigest() {
         return sites.stream()
@@ -68,28 +87,47 @@ final class ShardReplay {
                 .sum();
     }
 
-    void run(List<Request> requests, PolicySettings policy, int priceProtectionBps, long durationMillis) {
+    void run(List<Request> requests, long durationMillis) {
         sites.forEach(site -> site.appendCommand(commands.writePolicy(
                 0, policy.policy(), policy.disabledFeatures(), policy.parkPercent(), policy.parkIdleMillis())));
         int next = 0;
         for (; nowMillis < durationMillis + 2 * Protocol.DEFAULT_QUOTA_WAIT_MILLIS; nowMillis++) {
             for (; next < requests.size() && isDue(requests.get(next)); next++) {
-                sites.get(requests.get(next).site())
-                        .appendCommand(writeCommand(requests.get(next), priceProtectionBps));
+                sites.get(requests.get(next).site()).appendCommand(writeCommand(requests.get(next)));
+            }
+            if (nowMillis >= cutMillis) {
+                reportCut(nowMillis - cutMillis);
             }
             sites.forEach(Site::runMillisecond);
-            if (nowMillis == durationMillis) {
-                totals.addHoldings(sites.getLast().engine);
+            if (nowMillis == Math.min(cutMillis, durationMillis)) {
+                totals.addHoldings(sites.get(CUT_SITE).engine);
             }
         }
+        if (cutMillis < durationMillis) {
+            ShardEngine peer = sites.getFirst().engine;
+            totals.addStrandedQuantity(peer.getTotalShare(CUT_SITE) + peer.getTotalReserve(CUT_SITE));
+        }
         sites.forEach(site -> site.engine.releaseMemory());
+    }
+
+    /** Gives the engines the commands that their leaders propose after {@code silenceMillis}. */
+    private void reportCut(long silenceMillis) {
+        for (Site peer : sites.subList(0, CUT_SITE)) {
+            if (silenceMillis == UNREACHABLE_AFTER_MILLIS) {
+                peer.appendCommand(commands.writeSiteContact(CUT_SITE, false, 0, silenceMillis * MILLISECOND));
+                sites.get(CUT_SITE)
+                        .appendCommand(commands.writeSiteContact(peer.site, false, 0, silenceMillis * MILLISECOND));
+            } else if (silenceMillis == FENCE_AFTER_MILLIS) {
+                peer.appendCommand(commands.writeFenceVote(CUT_SITE));
+            }
+        }
     }
 
     private boolean isDue(Request request) {
         return request.timeNanos() < Math.max(0, nowMillis * MILLISECOND);
     }
 
-    private int writeCommand(Request request, int priceProtectionBps) {
+    private int writeCommand(Request request) {
         Terms terms = request.terms();
         return switch (terms.action()) {
             case POST ->
@@ -150,7 +188,7 @@ final class ShardReplay {
                 unshippedBytes += event.getLength();
                 urgent |= URGENT_TYPES.contains(event.getType());
                 if (nowMillis >= 0) {
-                    totals.addEvent(origin, event);
+                    totals.addEvent(origin, event, nowMillis);
                 }
             }
         }
@@ -194,8 +232,11 @@ final class ShardReplay {
                             unshippedBytes)];
             commands.getBuffer().getBytes(0, command);
             Shipment shipment = new Shipment(nowMillis + ONE_WAY_MILLIS, new UnsafeBuffer(command));
-            sites.get(Sites.getFirstPeer(site)).arrivals.add(shipment);
-            sites.get(Sites.getSecondPeer(site)).arrivals.add(shipment);
+            for (int peer : new int[] {Sites.getFirstPeer(site), Sites.getSecondPeer(site)}) {
+                if (nowMillis < cutMillis || (site != CUT_SITE && peer != CUT_SITE)) {
+                    sites.get(peer).arrivals.add(shipment);
+                }
+            }
             shippedIndex = engine.getLastIndex(site);
             shippedHash = engine.getRunningHash(site);
             unshippedBytes = 0;

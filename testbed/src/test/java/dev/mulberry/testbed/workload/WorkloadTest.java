@@ -120,6 +120,28 @@ class WorkloadTest {
         assertThat(countByKey(orders, Request::timeNanos).values()).containsOnly(1L, 3L);
     }
 
+    @Test
+    void listsHasQuietBooksAndListsOfRoundOrdersFromOneTrader() {
+        List<Request> requests = generateRequests(WorkloadKind.LISTS, 500, POPULATION);
+        List<Request> orders = selectTimed(requests, Action.ORDER);
+        assertThat(countByKey(selectRequests(requests, request -> request.timeNanos() < 0), Request::instrument)
+                        .values())
+                .containsOnly(1L, 2L, 3L, 4L);
+        assertThat(countByKey(orders, Request::account).values()).allMatch(count -> count >= 50);
+        assertThat(orders)
+                .allSatisfy(
+                        order -> assertThat(order.terms().quantity() % 5_000).isZero());
+        Map<Integer, List<Request>> postings = requests.stream()
+                .filter(request -> request.terms().action() == Action.POST)
+                .collect(Collectors.groupingBy(Request::instrument));
+        assertThat(orders)
+                .allSatisfy(order -> assertThat(postings.get(order.instrument()))
+                        .anyMatch(posting ->
+                                order.terms().quantity() <= posting.terms().quantity()
+                                        && 20 * order.terms().quantity()
+                                                >= posting.terms().quantity()));
+    }
+
     private static List<Request> generateRequests(WorkloadKind kind, int ordersPerSecond, Population population) {
         List<Request> requests = new ArrayList<>();
         new Workload(kind, ordersPerSecond, Duration.ofSeconds(SECONDS), 1, population).forEach(requests::add);
