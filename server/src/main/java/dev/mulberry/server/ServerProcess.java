@@ -169,6 +169,7 @@ public final class ServerProcess {
                             timeSource, ntpClient.getSamples(), handshakes, watcher, ServerProcess::exitOnFailure));
             startedServer.complete(server);
             monitoring.registerMetrics(new NodeMetrics(server, configuration.dataDirectory()));
+            monitoring.registerTrace(server::writeTrace);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownNode(server.getNode()), "shutdown"));
             LoadLogger loadLogger = new LoadLogger(
                     server.getNode().getContext(), server.getLoops().createBusyShareMeter());

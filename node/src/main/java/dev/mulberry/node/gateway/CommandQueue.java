@@ -248,9 +248,11 @@ final class CommandQueue {
             if (command != null) {
                 context.getFillTimer()
                         .onCommandApplied(
+                                shardId,
                                 command.getSession().getReportAccountId(),
                                 command.requestId,
-                                nowNanos - command.arrivalNanos);
+                                command.arrivalNanos,
+                                nowNanos);
                 admission.recordCompletion(getSize(), command.arrivalNanos, nowNanos);
                 if (getSize() < MAX_UNQUEUED_COUNT) {
                     context.getPacer().recordRoundTrip(nowNanos - command.arrivalNanos);

@@ -2,6 +2,7 @@ package dev.mulberry.node.gateway;
 
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.Stage;
+import dev.mulberry.protocol.LogPosition;
 
 /**
  * Times the orders that fill at once, from their arrival at this gateway loop to their fill report.
@@ -14,22 +15,27 @@ final class FillTimer {
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private final long[] filledOrderHashes = new long[1 << SLOT_BITS];
+    private final long[] firstFillIndexes = new long[1 << SLOT_BITS];
     private final LoopContext loop;
 
     FillTimer(LoopContext loop) {
         this.loop = loop;
     }
 
-    void onLocalFill(int accountId, long requestId) {
+    void onLocalFill(int accountId, long requestId, long position) {
         long hash = computeHash(accountId, requestId);
-        filledOrderHashes[getSlot(hash)] = hash;
+        if (filledOrderHashes[getSlot(hash)] != hash) {
+            filledOrderHashes[getSlot(hash)] = hash;
+            firstFillIndexes[getSlot(hash)] = LogPosition.getIndex(position);
+        }
     }
 
-    void onCommandApplied(int accountId, long requestId, long elapsedNanos) {
+    void onCommandApplied(int shard, int accountId, long requestId, long arrivalNanos, long nowNanos) {
         long hash = computeHash(accountId, requestId);
         if (filledOrderHashes[getSlot(hash)] == hash) {
             filledOrderHashes[getSlot(hash)] = 0;
-            loop.recordDuration(Stage.LOCAL_FILL, Math.max(0, elapsedNanos));
+            loop.recordDuration(Stage.LOCAL_FILL, Math.max(0, nowNanos - arrivalNanos));
+            loop.traceFill(shard, firstFillIndexes[getSlot(hash)], arrivalNanos, nowNanos);
         }
     }
 

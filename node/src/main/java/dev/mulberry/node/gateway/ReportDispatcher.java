@@ -100,7 +100,7 @@ final class ReportDispatcher {
         long position = item.position();
         decodeEvent(reader);
         if (origin == site && event.getType() == EventType.FILL) {
-            context.getFillTimer().onLocalFill(event.getAccountId(), event.getRequestId());
+            context.getFillTimer().onLocalFill(event.getAccountId(), event.getRequestId(), position);
         }
         dispatchEvent(origin, position, null);
         progress.getCursor().set(origin, position);

@@ -42,7 +42,11 @@ public final class MemoryGuard {
         this.budget = budget;
     }
 
-    /** @param refusable false for a cancel, and for a request that an earlier leader may have run */
+    /**
+     * Decides whether the engines have memory for a command.
+     *
+     * @param refusable false for a cancel, and for a request that an earlier leader may have run
+     */
     public Verdict checkCommand(ShardEngine engine, int accountId, DirectBuffer command, boolean refusable) {
         if (command.capacity() < MIN_COMMAND_BYTES) {
             return Verdict.ADMITTED;

@@ -101,7 +101,7 @@ public final class Replica implements ApplyScheduler.Backlog {
                 new RaftCallbacks(),
                 loop.getRandom(),
                 Objects.requireNonNullElse(metadata, SnapshotMetadata.EMPTY));
-        this.awaitedEntries = new AwaitedEntries(raftGroup, pipeline::recordCommitWait);
+        this.awaitedEntries = new AwaitedEntries(group, raftGroup, loop, pipeline::recordCommitWait);
     }
 
     /** Returns whether this replica leads, has applied every entry of earlier terms, and holds the end of its history. */
@@ -254,7 +254,7 @@ public final class Replica implements ApplyScheduler.Backlog {
     }
 
     void onEntriesApplied(long nowNanos) {
-        awaitedEntries.removeAppliedEntries(nowNanos);
+        awaitedEntries.removeAppliedEntries(history.getAppliedIndex(node.getSite()), nowNanos);
         scheduleCommittedEntries();
     }
 
@@ -268,7 +268,7 @@ public final class Replica implements ApplyScheduler.Backlog {
     public void markLastEntryAwaited(long requestArrivalNanos) {
         long nowNanos = host.getNowNanos();
         host.getLoopContext().recordDuration(Stage.PROPOSAL_WAIT, nowNanos - requestArrivalNanos);
-        awaitedEntries.addLastEntry(nowNanos);
+        awaitedEntries.addLastEntry(requestArrivalNanos, nowNanos);
     }
 
     @Override

@@ -91,6 +91,11 @@ final class ReplicaHistory {
         return origin < requiredIndexes.length;
     }
 
+    /** Returns the last event of {@code origin} that was applied or required, or 0 if the group has no such log. */
+    long getAppliedIndex(int origin) {
+        return hasOrigin(origin) ? requiredIndexes[origin] : 0;
+    }
+
     /** Returns whether the files reach the last event that was applied or {@linkplain #requirePositions required}. */
     boolean isComplete() {
         return complete;

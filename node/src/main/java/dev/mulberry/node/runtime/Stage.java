@@ -19,5 +19,10 @@ public enum Stage {
     /** Latency: from the arrival of an entry's first request until the entry is proposed. */
     PROPOSAL_WAIT,
     /** Latency: from the proposal of an entry that a client awaits until it is applied. */
-    COMMIT_WAIT
+    COMMIT_WAIT;
+
+    /** Returns whether this is a part of one iteration, as opposed to a latency. */
+    public boolean isWork() {
+        return compareTo(LOCAL_FILL) < 0;
+    }
 }

@@ -3,6 +3,8 @@ package dev.mulberry.server.loop;
 import dev.mulberry.node.runtime.Counters;
 import dev.mulberry.server.os.CpuAffinity;
 import dev.mulberry.server.os.Posix;
+import dev.mulberry.server.trace.EventKind;
+import dev.mulberry.server.trace.EventRing;
 import dev.mulberry.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,6 +33,7 @@ public final class LogWriter {
     private final Thread thread;
     private final LongAdder writtenBytes;
     private final SingleWriterRecorder commitMicros = new SingleWriterRecorder(2);
+    private final EventRing slowCommits = new EventRing(EventKind.LOG_WRITE);
     private @Nullable RingLogWriter ringWriter;
     private volatile boolean running = true;
     private volatile List<Integer> requestedCpus = List.of();
@@ -94,6 +97,10 @@ public final class LogWriter {
         return commitMicros.getIntervalHistogram();
     }
 
+    public EventRing getSlowCommits() {
+        return slowCommits;
+    }
+
     void wakeThread() {
         LockSupport.unpark(thread);
     }
@@ -102,6 +109,9 @@ public final class LogWriter {
     void recordCommit(long durationNanos) {
         writtenBytes.add(log.getBatchBytes());
         commitMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(durationNanos));
+        if (slowCommits.isSlow(durationNanos)) {
+            slowCommits.appendEvent(System.nanoTime() - durationNanos, durationNanos, log.getBatchBytes());
+        }
     }
 
     private boolean commitBatch() throws IOException {

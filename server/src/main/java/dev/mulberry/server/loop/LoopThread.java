@@ -9,6 +9,8 @@ import dev.mulberry.node.runtime.Stage;
 import dev.mulberry.node.runtime.Transport;
 import dev.mulberry.server.os.CpuAffinity;
 import dev.mulberry.server.os.Posix;
+import dev.mulberry.server.os.SystemTimeSource;
+import dev.mulberry.server.trace.LoopTracer;
 import dev.mulberry.storage.BackgroundExecutor;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
@@ -39,7 +41,7 @@ import org.slf4j.LoggerFactory;
  * and then flushes: one wake-up for each loop that was sent to and is blocked, and one write for each connection.
  * No loop spins. A gateway loop with frequent input first sleeps as its {@link InputCoalescer} says.
  *
- * <p>Only {@link #wake}, {@link #execute} and {@link #getTimings} may be called from other threads.
+ * <p>Only {@link #wake}, {@link #execute}, {@link #getTimings} and {@link #getTracer} may be called from other threads.
  */
 public final class LoopThread implements LoopContext, Transport {
     private static final Logger LOGGER = LoggerFactory.getLogger(LoopThread.class);
@@ -73,6 +75,7 @@ public final class LoopThread implements LoopContext, Transport {
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final Queue<Runnable> pendingFlushes = new ArrayDeque<>();
     private final LoopTimings timings = new LoopTimings();
+    private final LoopTracer tracer = new LoopTracer(SystemTimeSource.ORIGIN_NANOS);
     private BusyShareMeter busyShareMeter = new BusyShareMeter(List.of());
     private BusyShareMeter gatewayMeter = new BusyShareMeter(List.of());
     private final @Nullable SenderThread sender;
@@ -184,6 +187,22 @@ public final class LoopThread implements LoopContext, Transport {
     @Override
     public void recordDuration(Stage stage, long durationNanos) {
         timings.recordStage(stage, durationNanos);
+        tracer.recordStage(stage, durationNanos);
+    }
+
+    @Override
+    public void traceEntry(
+            int shard, long firstIndex, long lastIndex, long arrivalNanos, long proposalNanos, long appliedNanos) {
+        tracer.recordEntry(shard, firstIndex, lastIndex, arrivalNanos, proposalNanos, appliedNanos);
+    }
+
+    @Override
+    public void traceFill(int shard, long index, long arrivalNanos, long reportNanos) {
+        tracer.recordFill(shard, index, arrivalNanos, reportNanos);
+    }
+
+    public LoopTracer getTracer() {
+        return tracer;
     }
 
     @Override
@@ -337,6 +356,7 @@ public final class LoopThread implements LoopContext, Transport {
         } catch (Throwable failure) {
             stopOnFailure(failure);
         }
+        tracer.close();
         if (sender != null) {
             sender.stopThread();
         }
@@ -362,7 +382,7 @@ public final class LoopThread implements LoopContext, Transport {
         for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
             task.run();
         }
-        timings.recordStage(Stage.RECEIVE, timeSource.getMonotonicNanos() - busySinceNanos);
+        recordDuration(Stage.RECEIVE, timeSource.getMonotonicNanos() - busySinceNanos);
         long deadlineNanos = getLoop().poll();
         flush();
         if (ringWriter != null) {
@@ -377,14 +397,17 @@ public final class LoopThread implements LoopContext, Transport {
         long startNanos = busySinceNanos;
         busySinceNanos = 0;
         timings.recordIteration(nowNanos - startNanos);
+        tracer.recordIteration(waitNanos, startNanos, nowNanos);
         if (!inbox.isEmpty()) {
             return NO_WAIT;
         }
         if (coalescer != null) {
             long sleepEndNanos = Math.min(deadlineNanos, coalescer.computeSleepEndNanos(waitStartNanos, startNanos));
             if (sleepEndNanos > nowNanos) {
-                LockSupport.parkNanos(sleepEndNanos - nowNanos);
+                long sleepNanos = sleepEndNanos - nowNanos;
+                LockSupport.parkNanos(sleepNanos);
                 nowNanos = timeSource.getMonotonicNanos();
+                tracer.recordIteration(sleepNanos, nowNanos, nowNanos);
             }
         }
         return deadlineNanos <= nowNanos ? NO_WAIT : Math.min(deadlineNanos - nowNanos, MAX_WAIT_NANOS);

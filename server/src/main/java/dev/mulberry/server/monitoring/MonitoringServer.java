@@ -24,7 +24,7 @@ import java.io.IOException;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 
-/** Serves {@code /metrics}, {@code /health/live} and {@code /health/ready} over HTTP. It can change nothing. */
+/** Serves {@code /metrics}, {@code /trace}, {@code /health/live} and {@code /health/ready} over HTTP. It can change nothing. */
 public final class MonitoringServer implements AutoCloseable {
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final HttpServer server;
@@ -70,12 +70,16 @@ public final class MonitoringServer implements AutoCloseable {
         registry.register(collector);
     }
 
+    public void registerTrace(TraceHandler.Source source) {
+        server.createContext(TraceHandler.PATH, new TraceHandler(source));
+    }
+
     @Override
     public void close() {
         server.stop(0);
     }
 
-    private static void sendText(HttpExchange exchange, int status, String text) throws IOException {
+    static void sendText(HttpExchange exchange, int status, String text) throws IOException {
         try (exchange) {
             byte[] body = (text + "\n").getBytes(UTF_8);
             exchange.getResponseHeaders().set("Content-Type", "text/plain; charset=utf-8");

@@ -5,6 +5,7 @@ import dev.mulberry.node.Node;
 import dev.mulberry.node.NodeConfig;
 import dev.mulberry.node.NodeRuntime;
 import dev.mulberry.node.recovery.ContinuityRecord;
+import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Counters;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeId;
@@ -12,12 +13,14 @@ import dev.mulberry.server.config.ConfigurationException;
 import dev.mulberry.server.loop.LogWriter;
 import dev.mulberry.server.loop.LoopCounts;
 import dev.mulberry.server.loop.LoopGroup;
+import dev.mulberry.server.loop.LoopThread;
 import dev.mulberry.server.network.ClientListener;
 import dev.mulberry.server.network.PeerNetwork;
 import dev.mulberry.server.tls.NodeTls;
 import dev.mulberry.storage.FileSystem;
 import dev.mulberry.transport.Sockets;
 import java.io.IOException;
+import java.io.Writer;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.OptionalInt;
@@ -107,6 +110,14 @@ public final class NodeServer {
         loops.stopThreads();
         logWriter.closeRing();
         node.getWriteAheadLog().close();
+    }
+
+    /** Writes the flight recorder's events that ended at or after {@code sinceNanos}. Thread-safe. */
+    public void writeTrace(long sinceNanos, Writer output) throws IOException {
+        for (LoopThread thread : loops.getThreads()) {
+            thread.getTracer().writeEvents(Address.formatAddress(thread.getAddress()), sinceNanos, output);
+        }
+        logWriter.getSlowCommits().writeEvents(NodeId.formatName(loops.getNodeId()) + "/log", sinceNanos, output);
     }
 
     public Node getNode() {

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 /** The operating system's clocks. */
 public final class SystemTimeSource implements TimeSource {
     /** Starts monotonic time at one hour, so that a time field that is still 0 reads as long ago. */
-    private static final long ORIGIN_NANOS = System.nanoTime() - TimeUnit.HOURS.toNanos(1);
+    public static final long ORIGIN_NANOS = System.nanoTime() - TimeUnit.HOURS.toNanos(1);
 
     @Override
     public long getWallNanos() {

@@ -62,6 +62,24 @@ class MonitoringServerTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "GET, /trace, 200, 60 s",
+        "GET, /trace?seconds=500, 200, 500 s",
+        "GET, /trace?seconds=-1, 400, the only parameter is seconds",
+        "POST, /trace, 405, /trace accepts only GET"
+    })
+    void servesTheRequestedPeriodOfTheTrace(String method, String path, int expectedStatus, String expectedStart)
+            throws Exception {
+        server.registerTrace(
+                (sinceNanos, output) -> output.write((System.nanoTime() - sinceNanos) / 10_000_000_000L * 10 + " s"));
+
+        HttpResponse<String> response = sendRequest(method, path);
+
+        assertThat(response.statusCode()).isEqualTo(expectedStatus);
+        assertThat(response.body()).startsWith(expectedStart);
+    }
+
     private HttpResponse<String> sendRequest(String method, String path) throws Exception {
         try (HttpClient client =
                 HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build()) {

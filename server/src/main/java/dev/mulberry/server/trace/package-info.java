@@ -1,0 +1,2 @@
+/** The flight recorder: each loop's latest delays, which a node serves at {@code /trace}. See docs/monitoring.md. */
+package dev.mulberry.server.trace;
