@@ -83,7 +83,7 @@ public final class RequestScheduler {
         withdrawnRows = new WithdrawnRows(state, log, orders, cancels);
         amends = new Amends(state, log, maintenance, withdrawnRows);
         sweep = new WithdrawalSweep(state, orders, withdrawnRows);
-        state.store().addScalar("scheduler.sweptLast", () -> sweptLast, value -> sweptLast = value);
+        state.store().addScalar("lifecycle.sweptLast", () -> sweptLast, value -> sweptLast = value);
         deferredCancels = new DeferredCancels(state);
         accountWithdrawals = new AccountWithdrawals(state, log, sweep, deferredCancels);
         appliedMassCancels = new AppliedMassCancels(state);
@@ -97,13 +97,13 @@ public final class RequestScheduler {
         operatorCutoffs = new OperatorCutoffs(state, log, sweep);
         earlyCancels = new EarlyCancels(state);
         remoteOrders = new RemoteOrders(state, log);
-        postingScan = new RowScan(state.store(), "scheduler.postingScan", postings);
-        pendingScan = new RowScan(state.store(), "scheduler.pendingScan", pending);
+        postingScan = new RowScan(state.store(), "lifecycle.postingScan", postings);
+        pendingScan = new RowScan(state.store(), "lifecycle.pendingScan", pending);
         bookScan =
-                new RowScan(state.store(), "scheduler.bookScan", state.books().getRows());
+                new RowScan(state.store(), "lifecycle.bookScan", state.books().getRows());
         state.store()
                 .addScalar(
-                        "scheduler.scannedTransitionCount",
+                        "lifecycle.scannedTransitionCount",
                         () -> scannedTransitionCount,
                         value -> scannedTransitionCount = value);
     }
