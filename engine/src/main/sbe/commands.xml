@@ -238,4 +238,12 @@
     <field name="accountId" id="3" type="int32" description="2147483647 for a close"/>
     <field name="cancelPostings" id="4" type="flag"/>
   </sbe:message>
+
+  <!-- An operator's cancel of one posting or order. It does nothing unless the target is open and uncancelled. -->
+  <sbe:message name="OperatorCancelCommand" id="40" sinceVersion="6">
+    <field name="operatorId" id="1" type="int32"/>
+    <field name="accountId" id="2" type="int32"/>
+    <field name="instrumentId" id="3" type="int32"/>
+    <field name="targetRequestId" id="4" type="int64"/>
+  </sbe:message>
 </sbe:messageSchema>

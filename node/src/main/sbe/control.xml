@@ -53,8 +53,13 @@
       <field name="maxQuantity" id="4" type="int64"/>
       <field name="maxRequestsPerSecond" id="5" type="int32"/>
       <field name="suspendAfterMillis" id="8" type="int32" sinceVersion="4"/>
+      <field name="firmId" id="9" type="int32" sinceVersion="4" description="0 for none"/>
       <data name="name" id="6" type="varText"/>
       <data name="secretSha256" id="7" type="varText"/>
+    </group>
+    <group name="firms" id="10" sinceVersion="4" description="The firms of those accounts">
+      <field name="firmId" id="11" type="int32"/>
+      <data name="name" id="12" type="varText"/>
     </group>
   </sbe:message>
 

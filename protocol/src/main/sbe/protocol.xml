@@ -35,6 +35,7 @@
     <type name="senderId" primitiveType="int64" presence="optional" nullValue="0" description="A session's random positive id, or 0 for none"/>
     <type name="senderTag" primitiveType="int32" presence="optional" nullValue="0" description="32 bits of a senderId, or 0 for none"/>
     <type name="symbol" primitiveType="char" length="16" characterEncoding="US-ASCII" description="ASCII, padded with zero bytes"/>
+    <type name="partyName" primitiveType="char" length="64" characterEncoding="UTF-8" description="An account's or a firm's name in UTF-8, padded with zero bytes"/>
     <type name="logPosition" primitiveType="int64" description="Site incarnation * 2^48 + origin log index"/>
     <type name="cursor" primitiveType="int64" length="3" description="One logPosition per site; 0 is the start"/>
     <type name="siteQuantities" primitiveType="int64" length="3" description="One quantity per site"/>
@@ -53,6 +54,15 @@
       <validValue name="TRADER" description="Places orders">0</validValue>
       <validValue name="DEALER" description="Posts inventory">1</validValue>
       <validValue name="OPERATOR" description="Administers the venue and reads all accounts; does not trade">2</validValue>
+      <validValue name="VIEWER" description="Reads all that an operator does, and changes nothing">3</validValue>
+    </enum>
+    <enum name="TradeStatus" encodingType="uint8">
+      <validValue name="ACCEPTED" description="Only the trade's own site is known to have it, so it is void if that site is lost">0</validValue>
+      <validValue name="CONFIRMED" description="A second site has it">1</validValue>
+    </enum>
+    <enum name="RequestKind" encodingType="uint8">
+      <validValue name="POSTING">0</validValue>
+      <validValue name="ORDER">1</validValue>
     </enum>
     <enum name="Side" encodingType="uint8">
       <validValue name="BUY" description="A buy order or a bid">0</validValue>
@@ -195,7 +205,7 @@
   -->
   <sbe:message name="SubscribeReports" id="5">
     <field name="cancelOnDisconnectMillis" id="1" type="int32" description="Mass cancel after this long without a session; 0 disables"/>
-    <field name="dropCopy" id="2" type="BooleanType" description="Operators only: the reports of every account"/>
+    <field name="dropCopy" id="2" type="BooleanType" description="Operators and viewers only: the reports of every account"/>
     <field name="startTimestamp" id="10" type="optionalTimestamp" sinceVersion="5"
            description="The reference time of the session's first subscription, or 0 for now"/>
     <group name="cursors" id="3">
@@ -594,6 +604,102 @@
     <field name="cursor" id="4" type="cursor" description="The last event of each origin log that the digest covers"/>
     <field name="digest" id="5" type="int64"/>
     <field name="liveCursor" id="6" type="cursor" description="The end of each origin log at this site"/>
+  </sbe:message>
+
+  <!--
+    Client: reads one page of the trades in one origin log. An operator or viewer sees all, another account its own. An empty
+    range checks the names, and returns the ends of the logs.
+  -->
+  <sbe:message name="TradeQuery" id="60" sinceVersion="5">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="shard" id="2" type="uint8"/>
+    <field name="origin" id="3" type="uint8"/>
+    <field name="cursor" id="4" type="cursor"/>
+    <field name="afterPosition" id="5" type="logPosition" description="The page starts after it"/>
+    <field name="throughPosition" id="6" type="logPosition" description="The last event of the range"/>
+    <field name="minTimestamp" id="7" type="timestamp" description="Earlier events are skipped without being read, even if archived; 0 for all"/>
+    <field name="instrumentId" id="8" type="int32" description="-1 for every instrument of the shard"/>
+    <field name="account" id="9" type="partyName" description="Only the trades of this account; empty for all"/>
+    <field name="firm" id="10" type="partyName" description="Only the trades in which this firm is on either side; empty for all"/>
+  </sbe:message>
+
+  <!-- Gateway: the answer to TradeQuery. A page may be short, or empty, before the range ends. -->
+  <sbe:message name="TradePage" id="61" sinceVersion="5">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="cursor" id="2" type="cursor" description="The end of each origin log at this site"/>
+    <field name="timestamp" id="3" type="timestamp" description="The present, which no event up to cursor exceeds"/>
+    <field name="unreachableSiteMask" id="4" type="uint8" description="One bit for each site whose recent events this site may lack"/>
+    <field name="nextPosition" id="5" type="logPosition" description="The next afterPosition; throughPosition at the end"/>
+    <group name="parties" id="6" description="The accounts that the rows name">
+      <field name="accountId" id="7" type="int32"/>
+      <data name="accountName" id="8" type="varText" description="Empty for the counterparty of a trader or dealer"/>
+      <data name="firmName" id="9" type="varText" description="Empty if the account has none"/>
+    </group>
+    <group name="trades" id="10">
+      <field name="position" id="11" type="logPosition" description="With the query's shard and origin, the fill id"/>
+      <field name="timestamp" id="12" type="timestamp"/>
+      <field name="status" id="13" type="TradeStatus"/>
+      <field name="instrumentId" id="14" type="int32"/>
+      <field name="symbol" id="15" type="symbol"/>
+      <field name="takerSide" id="16" type="Side" description="The side of the trader's order"/>
+      <field name="price" id="17" type="price"/>
+      <field name="quantity" id="18" type="int64"/>
+      <field name="buyerAccountId" id="19" type="int32"/>
+      <field name="buyerRequestId" id="20" type="int64"/>
+      <field name="sellerAccountId" id="21" type="int32"/>
+      <field name="sellerRequestId" id="22" type="int64"/>
+    </group>
+  </sbe:message>
+
+  <!-- Client: lists a shard's live postings and waiting orders, of all sites. An operator or viewer sees all, another account its own. -->
+  <sbe:message name="OpenRequestQuery" id="62" sinceVersion="5">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="shard" id="2" type="uint8"/>
+    <field name="cursor" id="3" type="cursor"/>
+    <field name="instrumentId" id="4" type="int32" description="-1 for every instrument of the shard"/>
+    <field name="requestId" id="5" type="int64" description="Only this request of the account and the instrument; 0 for all"/>
+    <field name="account" id="6" type="partyName" description="Only the requests of this account; empty for all"/>
+    <field name="firm" id="7" type="partyName" description="Only the requests of this firm's accounts; empty for all"/>
+  </sbe:message>
+
+  <!-- Gateway: one part of the answer to OpenRequestQuery or OperatorCancel. A request that stays open meanwhile is in exactly one part. -->
+  <sbe:message name="OpenRequestPage" id="63" sinceVersion="5">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="cursor" id="2" type="cursor"/>
+    <field name="last" id="3" type="BooleanType" description="Whether this is the last part"/>
+    <field name="unreachableSiteMask" id="4" type="uint8" description="One bit for each site whose recent events this site may lack"/>
+    <group name="parties" id="5" description="The accounts that the rows name">
+      <field name="accountId" id="6" type="int32"/>
+      <data name="accountName" id="7" type="varText"/>
+      <data name="firmName" id="8" type="varText" description="Empty if the account has none"/>
+    </group>
+    <group name="requests" id="9">
+      <field name="kind" id="10" type="RequestKind"/>
+      <field name="accountId" id="11" type="int32"/>
+      <field name="requestId" id="12" type="int64"/>
+      <field name="instrumentId" id="13" type="int32"/>
+      <field name="symbol" id="14" type="symbol"/>
+      <field name="site" id="15" type="uint8" description="A posting's home, or where an order waits"/>
+      <field name="side" id="16" type="Side"/>
+      <field name="state" id="17" type="PostingState" description="An order is ACTIVE or CANCEL_PENDING"/>
+      <field name="price" id="18" type="price"/>
+      <field name="quantity" id="19" type="int64" description="The total, with fills and any quantity in doubt"/>
+      <field name="filledQuantity" id="20" type="int64"/>
+      <field name="remainingQuantity" id="21" type="int64"/>
+    </group>
+  </sbe:message>
+
+  <!--
+    Operator: cancels a live posting or waiting order of any account. The answer is an OpenRequestPage with the target's state
+    before this copy. Repeat it until no row is left whose state is not CANCEL_PENDING, and the cancel is accepted, or until
+    no row is left, and it is final. The account's reports have the requestId 0.
+  -->
+  <sbe:message name="OperatorCancel" id="64" sinceVersion="5">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="instrumentId" id="2" type="int32"/>
+    <field name="cursor" id="3" type="cursor"/>
+    <field name="targetRequestId" id="4" type="int64"/>
+    <field name="account" id="5" type="partyName" description="The owner of the target"/>
   </sbe:message>
 
   <!--

@@ -65,7 +65,7 @@ final class AccountsCommand {
         @Parameters(
                 paramLabel = "FILE",
                 description =
-                        "A CSV file with the columns account and role, and optionally secret, max_quantity, max_requests_per_second and suspend_after_ms.")
+                        "A CSV file with the columns account and role, and optionally firm, secret, max_quantity, max_requests_per_second and suspend_after_ms.")
         private Path file = Path.of("");
 
         @Option(
@@ -106,7 +106,7 @@ final class AccountsCommand {
         Table tabulateChanges(Session session) throws IOException {
             Map<String, AccountRow> existingByName = indexAccounts(session);
             Table table = new Table(
-                    "action", "account", "role", "max_quantity", "max_requests_per_second", "suspend_after_ms");
+                    "action", "account", "role", "max_quantity", "max_requests_per_second", "suspend_after_ms", "firm");
             for (AccountDefinition account : readFile(existingByName)) {
                 AccountRow existing = existingByName.get(account.name());
                 long maxQuantity = Objects.requireNonNullElse(
@@ -115,7 +115,9 @@ final class AccountsCommand {
                         account.maxRequestsPerSecond(), existing == null ? 0L : existing.maxRequestsPerSecond());
                 long suspendAfterMillis = Objects.requireNonNullElse(
                         account.suspendAfterMillis(), existing == null ? 0L : existing.suspendAfterMillis());
+                String firm = account.firm().isEmpty() && existing != null ? existing.firm() : account.firm();
                 if (existing == null
+                        || !firm.equals(existing.firm())
                         || maxQuantity != existing.maxQuantity()
                         || maxRate != existing.maxRequestsPerSecond()
                         || suspendAfterMillis != existing.suspendAfterMillis()) {
@@ -125,7 +127,8 @@ final class AccountsCommand {
                             account.role(),
                             maxQuantity,
                             maxRate,
-                            suspendAfterMillis);
+                            suspendAfterMillis,
+                            firm);
                 }
             }
             return table;
@@ -147,7 +150,30 @@ final class AccountsCommand {
                             + existing.role() + ", which cannot change to " + account.role());
                 }
             }
+            requireConsistentFirms(accounts, existingByName);
             return accounts;
+        }
+
+        /** The venue checks this too, but only within each command of a large file, and not in a dry run. */
+        private void requireConsistentFirms(List<AccountDefinition> accounts, Map<String, AccountRow> existingByName) {
+            Map<String, String> spellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+            existingByName.values().forEach(account -> spellings.put(account.firm(), account.firm()));
+            for (AccountDefinition account : accounts) {
+                String spelling = spellings.computeIfAbsent(account.firm(), name -> name);
+                AccountRow existing = existingByName.get(account.name());
+                if (!spelling.equals(account.firm())) {
+                    throw new IllegalArgumentException(file + ": firm '" + account.firm() + "' differs from '"
+                            + spelling + "' only in letter case");
+                }
+                if (existing != null
+                        && !existing.firm().isEmpty()
+                        && !spelling.isEmpty()
+                        && !spelling.equals(existing.firm())) {
+                    throw new IllegalArgumentException(file + ": account " + account.name() + " has the firm '"
+                            + existing.firm() + "', which cannot change to '" + spelling
+                            + "'; disable the account and create another");
+                }
+            }
         }
 
         private static Map<String, AccountRow> indexAccounts(Session session) {
@@ -160,7 +186,14 @@ final class AccountsCommand {
         @Override
         int runSession(Session session) {
             Table table = new Table(
-                    "id", "account", "role", "max_quantity", "max_requests_per_second", "disabled", "suspend_after_ms");
+                    "id",
+                    "account",
+                    "role",
+                    "max_quantity",
+                    "max_requests_per_second",
+                    "disabled",
+                    "suspend_after_ms",
+                    "firm");
             listAccounts(session)
                     .forEach(account -> table.addRow(
                             account.id(),
@@ -169,7 +202,8 @@ final class AccountsCommand {
                             account.maxQuantity(),
                             account.maxRequestsPerSecond(),
                             account.disabled(),
-                            account.suspendAfterMillis()));
+                            account.suspendAfterMillis(),
+                            account.firm()));
             printTable(table);
             return ExitCode.OK;
         }

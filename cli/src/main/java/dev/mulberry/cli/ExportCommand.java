@@ -11,7 +11,7 @@ import dev.mulberry.client.history.EventToken;
 import dev.mulberry.client.model.Cursor;
 import dev.mulberry.client.model.HistoryDigest;
 import dev.mulberry.node.control.AccountRow;
-import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.AccountRoles;
 import dev.mulberry.protocol.Instrument;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -94,11 +94,12 @@ final class ExportCommand extends SessionCommand {
         List<String> symbols = session.listInstruments().join().stream()
                 .map(Instrument::symbol)
                 .toList();
-        List<String> accountNames = session.getLogon().role() == AccountRole.OPERATOR
-                ? AccountsCommand.listAccounts(session).stream()
-                        .map(AccountRow::name)
-                        .toList()
-                : List.of();
+        List<String> accountNames =
+                AccountRoles.readsAllAccounts(session.getLogon().role())
+                        ? AccountsCommand.listAccounts(session).stream()
+                                .map(AccountRow::name)
+                                .toList()
+                        : List.of();
         return new RowFormatter(symbols, accountNames);
     }
 

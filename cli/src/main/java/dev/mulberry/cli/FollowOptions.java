@@ -1,34 +1,21 @@
 package dev.mulberry.cli;
 
 import dev.mulberry.cli.export.FollowedFile;
-import dev.mulberry.cli.export.RangeSelector;
 import dev.mulberry.cli.export.RowFormatter;
-import dev.mulberry.cli.export.ShardDigest;
 import dev.mulberry.cli.export.ShardRange;
 import dev.mulberry.client.Session;
 import dev.mulberry.client.history.EventFilter;
 import dev.mulberry.client.history.EventSubscription;
 import dev.mulberry.client.history.EventToken;
 import dev.mulberry.client.history.HistoryBatch;
-import dev.mulberry.client.model.HistoryDigest;
-import dev.mulberry.client.model.MulberryException;
-import dev.mulberry.protocol.Protocol;
-import dev.mulberry.protocol.Reason;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of {@code history export --follow}, and the loop that copies a subscription into its file. */
 final class FollowOptions {
-    private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
     @Option(
             names = "--follow",
@@ -70,7 +57,7 @@ final class FollowOptions {
                     .toList());
         }
         try (FollowedFile file = FollowedFile.openForReading(previous, formatSelection(session), findStart(session))) {
-            verifyHistory(session, file, previous, notes);
+            FollowSteps.verifyHistory(session, file, previous, notes);
             return file.getToken();
         }
     }
@@ -80,23 +67,13 @@ final class FollowOptions {
             throws IOException, InterruptedException {
         try (FollowedFile file = FollowedFile.open(outputFile, formatSelection(session), start);
                 EventSubscription subscription = session.subscribeToEvents(file.getToken(), getFilter())) {
-            verifyHistory(session, file, outputFile, notes);
-            if (file.getDigests().isEmpty()) {
-                updateDigests(
-                        session,
-                        file,
-                        IntStream.range(0, session.getLogon().shardCount())
-                                .boxed()
-                                .toList(),
-                        notes);
-                file.writeCheckpoint();
-            }
+            FollowSteps.prepareFile(session, file, outputFile, notes);
             while (true) {
-                HistoryBatch batch =
-                        repeatUntilAvailable(() -> subscription.nextBatch().get(), notes);
-                updateDigests(session, file, file.listShardsDueForDigest(batch), notes);
+                HistoryBatch batch = FollowSteps.repeatUntilAvailable(
+                        () -> subscription.nextBatch().get(), notes);
+                FollowSteps.updateDigests(session, file, file.listShardsDueForDigest(batch.token()), notes);
                 while (!tryAppendBatch(session, file, batch, notes)) {
-                    Thread.sleep(RETRY_INTERVAL);
+                    Thread.sleep(FollowSteps.RETRY_INTERVAL);
                 }
             }
         }
@@ -106,7 +83,7 @@ final class FollowOptions {
     private boolean tryAppendBatch(Session session, FollowedFile file, HistoryBatch batch, Consumer<String> notes)
             throws IOException, InterruptedException {
         if (formatter == null) {
-            formatter = repeatUntilAvailable(() -> ExportCommand.createFormatter(session), notes);
+            formatter = FollowSteps.repeatUntilAvailable(() -> ExportCommand.createFormatter(session), notes);
         }
         try {
             file.appendBatch(batch, formatter);
@@ -117,65 +94,11 @@ final class FollowOptions {
         }
     }
 
-    /** A digest that retention has passed cannot be checked. If it has passed the token too, the subscription fails. */
-    private static void verifyHistory(Session session, FollowedFile file, Path path, Consumer<String> notes)
-            throws InterruptedException {
-        for (ShardDigest digest : file.getDigests()) {
-            repeatUntilAvailable(
-                    () -> {
-                        try {
-                            digest.requireSameHistory(session::getDigest, path);
-                        } catch (CompletionException e) {
-                            if (!(e.getCause() instanceof MulberryException failure
-                                    && failure.getReason() == Reason.HISTORY_EXPIRED)) {
-                                throw e;
-                            }
-                        }
-                        return digest;
-                    },
-                    notes);
-        }
-    }
-
-    private static void updateDigests(Session session, FollowedFile file, List<Integer> shards, Consumer<String> notes)
-            throws InterruptedException {
-        repeatUntilAvailable(
-                        () -> {
-                            List<CompletableFuture<HistoryDigest>> answers = shards.stream()
-                                    .map(shard -> session.getDigest(shard, RangeSelector.FRONTIER))
-                                    .toList();
-                            return answers.stream()
-                                    .map(CompletableFuture::join)
-                                    .map(ShardDigest::of)
-                                    .toList();
-                        },
-                        notes)
-                .forEach(file::putDigest);
-    }
-
     private String formatSelection(Session session) {
         return session.getLogon().accountId() + ":" + getFilter();
     }
 
     private EventFilter getFilter() {
         return internalEvents ? EventFilter.ALL : EventFilter.BUSINESS;
-    }
-
-    private static <T> T repeatUntilAvailable(Read<T> read, Consumer<String> notes) throws InterruptedException {
-        while (true) {
-            try {
-                return read.run();
-            } catch (ExecutionException | CompletionException e) {
-                if (!(e.getCause() instanceof MulberryException failure && Protocol.isTransient(failure.getReason()))) {
-                    throw new CompletionException(e);
-                }
-                notes.accept("Waiting for the venue: " + failure.getMessage());
-                Thread.sleep(RETRY_INTERVAL);
-            }
-        }
-    }
-
-    private interface Read<T> {
-        T run() throws ExecutionException, InterruptedException;
     }
 }

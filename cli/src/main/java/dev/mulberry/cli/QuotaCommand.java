@@ -3,7 +3,7 @@ package dev.mulberry.cli;
 import dev.mulberry.client.Session;
 import dev.mulberry.client.model.PostingQuota;
 import dev.mulberry.node.control.AccountRow;
-import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.AccountRoles;
 import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Protocol;
 import java.util.List;
@@ -22,7 +22,9 @@ final class QuotaCommand extends SessionCommand {
         List<PostingQuota> postings =
                 session.getQuota(session.findInstrument(symbol).join()).join();
         List<AccountRow> accounts =
-                session.getLogon().role() == AccountRole.OPERATOR ? AccountsCommand.listAccounts(session) : List.of();
+                AccountRoles.readsAllAccounts(session.getLogon().role())
+                        ? AccountsCommand.listAccounts(session)
+                        : List.of();
         Table table = new Table(
                 "account",
                 "request_id",

@@ -9,7 +9,9 @@ import dev.mulberry.csv.CsvRow;
 import dev.mulberry.csv.SpreadsheetArtifacts;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.node.reference.Account;
+import dev.mulberry.node.reference.Firm;
 import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.AccountRoles;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Secrets;
 import java.io.IOException;
@@ -41,8 +43,7 @@ final class ReferenceFiles {
     private static final String MAX_QUANTITY = "max_quantity";
     private static final String MAX_RATE = "max_requests_per_second";
     private static final String SUSPEND_AFTER = "suspend_after_ms";
-    private static final List<AccountRole> ROLES =
-            List.of(AccountRole.TRADER, AccountRole.DEALER, AccountRole.OPERATOR);
+    private static final String FIRM = "firm";
 
     private ReferenceFiles() {}
 
@@ -105,7 +106,7 @@ final class ReferenceFiles {
         List<String> notes = CsvFile.readRows(
                 file,
                 List.of(ACCOUNT, ROLE),
-                List.of(SECRET, MAX_QUANTITY, MAX_RATE, SUSPEND_AFTER),
+                List.of(SECRET, MAX_QUANTITY, MAX_RATE, SUSPEND_AFTER, FIRM),
                 ignoredColumns,
                 row -> {
                     AccountDefinition account = parseAccount(row.withRedactedErrors());
@@ -121,7 +122,7 @@ final class ReferenceFiles {
         StringWriter text = new StringWriter();
         try (CsvWriter writer =
                 CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(text)) {
-            writer.writeRecord(ACCOUNT, ROLE, SECRET, MAX_QUANTITY, MAX_RATE, SUSPEND_AFTER);
+            writer.writeRecord(ACCOUNT, ROLE, SECRET, MAX_QUANTITY, MAX_RATE, SUSPEND_AFTER, FIRM);
             for (AccountDefinition account : accounts) {
                 writer.writeRecord(
                         account.name(),
@@ -129,7 +130,8 @@ final class ReferenceFiles {
                         account.secret(),
                         Objects.toString(account.maxQuantity(), ""),
                         Objects.toString(account.maxRequestsPerSecond(), ""),
-                        Objects.toString(account.suspendAfterMillis(), ""));
+                        Objects.toString(account.suspendAfterMillis(), ""),
+                        account.firm());
             }
         }
         return text.toString();
@@ -157,7 +159,7 @@ final class ReferenceFiles {
     }
 
     private static AccountDefinition parseAccount(CsvRow row) {
-        AccountRole role = row.getChoice(ROLE, ROLES);
+        AccountRole role = row.getChoice(ROLE, AccountRoles.ALL);
         String name = row.getRequiredText(ACCOUNT);
         if (!Account.NAME.matcher(name).matches()) {
             // The field may include the secret.
@@ -170,7 +172,16 @@ final class ReferenceFiles {
                 secret,
                 parseLimit(row, MAX_QUANTITY, Long.MAX_VALUE),
                 parseLimit(row, MAX_RATE, Integer.MAX_VALUE),
-                parseLimit(row, SUSPEND_AFTER, Integer.MAX_VALUE));
+                parseLimit(row, SUSPEND_AFTER, Integer.MAX_VALUE),
+                row.hasValue(FIRM) ? parseFirm(row.getText(FIRM), role) : "");
+    }
+
+    private static String parseFirm(String firm, AccountRole role) {
+        if (AccountRoles.readsAllAccounts(role)) {
+            throw new IllegalArgumentException(
+                    "an operator or viewer reads the data of every firm, so its firm must be empty");
+        }
+        return Firm.requireValidName(firm);
     }
 
     private static @Nullable Long parseLimit(CsvRow row, String column, long maxValue) {

@@ -12,9 +12,12 @@ import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.client.model.Resolution;
+import dev.mulberry.client.report.OperatorCancel;
 import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.AccountRoles;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.InstrumentRules;
+import dev.mulberry.protocol.PostingState;
 import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
@@ -57,9 +60,10 @@ abstract class RequestCommand extends SessionCommand {
     abstract Request createRequest(long id, Instrument instrument);
 
     @Override
-    final int runSession(Session session) {
-        if (session.getLogon().role() == AccountRole.OPERATOR) {
-            throw new IllegalArgumentException("an operator cannot trade; name a dealer or trader with --account");
+    int runSession(Session session) {
+        if (AccountRoles.readsAllAccounts(session.getLogon().role())) {
+            throw new IllegalArgumentException(
+                    "an operator or viewer cannot trade; name a dealer or trader with --account. An operator can cancel with --for ACCOUNT");
         }
         Instrument instrument = session.findInstrument(symbol).join();
         Request request = createRequest(requestId != null ? requestId : session.nextRequestId(), instrument);
@@ -106,6 +110,44 @@ abstract class RequestCommand extends SessionCommand {
                     Reason.OUTCOME_UNKNOWN,
                     "request " + request.requestId() + " still waits for the other sites after " + waitSeconds
                             + " s; repeat the command at this site with --request-id " + request.requestId());
+        }
+        return ExitCode.OK;
+    }
+
+    /** Runs an operator's cancel of a request of {@code account}. */
+    final int cancelForAccount(Session session, String account, long targetRequestId) {
+        if (session.getLogon().role() != AccountRole.OPERATOR) {
+            throw new MulberryException(Reason.NOT_PERMITTED, "only an operator can cancel with --for");
+        }
+        if (requestId != null) {
+            throw new IllegalArgumentException(
+                    "--request-id cannot be combined with --for; that cancel is safe to repeat without an id");
+        }
+        OperatorCancel cancel = session.getReports()
+                .cancelForAccount(account, session.findInstrument(symbol).join(), targetRequestId);
+        int timeoutSeconds = Math.max(waitSeconds, MIN_ANSWER_TIMEOUT_SECONDS);
+        if (cancel.getAcceptance()
+                .copy()
+                .completeOnTimeout(List.of(), timeoutSeconds, TimeUnit.SECONDS)
+                .join()
+                .isEmpty()) {
+            throw new MulberryException(
+                    Reason.OUTCOME_UNKNOWN,
+                    "this site has not accepted the cancel within " + timeoutSeconds
+                            + " s; repeat it here or with --site");
+        }
+        boolean isFinal = !cancel.getCompletion()
+                .completeOnTimeout(List.of(), waitSeconds, TimeUnit.SECONDS)
+                .join()
+                .isEmpty();
+        Table table = new Table("instrument", "request_id", "account", "state");
+        table.addRow(symbol, targetRequestId, account, isFinal ? PostingState.CLOSED : PostingState.CANCEL_PENDING);
+        printTable(table);
+        if (!isFinal) {
+            throw new MulberryException(
+                    Reason.OUTCOME_UNKNOWN,
+                    "the cancel is not final after " + waitSeconds
+                            + " s: it is accepted at this site and becomes final when the other sites answer. To stop an unreachable site, repeat it there with --site");
         }
         return ExitCode.OK;
     }

@@ -1,5 +1,6 @@
 package dev.mulberry.cli;
 
+import dev.mulberry.client.Session;
 import dev.mulberry.client.model.Amend;
 import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.Order;
@@ -136,6 +137,17 @@ final class TradingCommands {
     static final class CancelCommand extends RequestCommand {
         @Parameters(index = "1", paramLabel = "TARGET_ID", description = "The request id of the posting or order.")
         private long targetRequestId;
+
+        @Option(
+                names = "--for",
+                paramLabel = "ACCOUNT",
+                description = "As an operator: the account whose posting or order it is.")
+        private @Nullable String owner;
+
+        @Override
+        int runSession(Session session) {
+            return owner == null ? super.runSession(session) : cancelForAccount(session, owner, targetRequestId);
+        }
 
         @Override
         Request createRequest(long id, Instrument instrument) {

@@ -20,7 +20,7 @@ public final class Administration {
     private static final int INSTRUMENTS_PER_COMMAND = 60_000;
 
     private static final int DEFINITIONS_PER_COMMAND = 15_000;
-    private static final int ACCOUNTS_PER_COMMAND = 5_000;
+    private static final int ACCOUNTS_PER_COMMAND = 3_500;
 
     private final Session session;
 
@@ -66,7 +66,9 @@ public final class Administration {
     /** Also fails if an account of {@code newNames} exists with another secret, so that success means that its secret works. */
     public CompletableFuture<String> loadAccounts(List<AccountDefinition> accounts, Set<String> newNames) {
         return loadInBatches(
-                accounts.stream().anyMatch(account -> account.suspendAfterMillis() != null)
+                accounts.stream()
+                                .anyMatch(account -> account.suspendAfterMillis() != null
+                                        || !account.firm().isEmpty())
                         ? "accounts.define"
                         : "accounts.load",
                 ACCOUNTS_PER_COMMAND,
@@ -78,7 +80,8 @@ public final class Administration {
                                 formatLimit(account.maxQuantity()),
                                 formatLimit(account.maxRequestsPerSecond()),
                                 newNames.contains(account.name()) ? "new" : "",
-                                formatLimit(account.suspendAfterMillis())))
+                                formatLimit(account.suspendAfterMillis()),
+                                account.firm()))
                         .toList());
     }
 

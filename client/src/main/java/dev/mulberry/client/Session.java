@@ -13,10 +13,14 @@ import dev.mulberry.client.model.InstrumentDetails;
 import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.MulberryException;
+import dev.mulberry.client.model.OpenRequest;
+import dev.mulberry.client.model.OpenRequestList;
 import dev.mulberry.client.model.PostingQuota;
 import dev.mulberry.client.model.Report;
+import dev.mulberry.client.model.ReportFilter;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.client.model.Resolution;
+import dev.mulberry.client.report.Reports;
 import dev.mulberry.client.session.Connector;
 import dev.mulberry.client.session.MovePolicy;
 import dev.mulberry.client.session.Queries;
@@ -281,6 +285,17 @@ public final class Session implements AutoCloseable {
                                     .resolveTarget(driver.getCore().findUnansweredTag(cancel.targetRequestId()));
                         },
                         driver::enqueueTask);
+    }
+
+    /** Lists the account's live postings and waiting orders at all sites. An operator or viewer gets those of every account. */
+    public CompletableFuture<List<OpenRequest>> listOpenRequests() {
+        return getReports().listOpenRequests(ReportFilter.ALL).thenApply(OpenRequestList::requests);
+    }
+
+    /** Returns the reads of trades and open requests, and the operator's cancel. */
+    public Reports getReports() {
+        return new Reports(
+                SessionHistorySource.of(driver, getLogon()), getLogon().shardCount());
     }
 
     public CompletableFuture<HistoryPage> getHistory(HistoryQuery query) {

@@ -6,22 +6,25 @@ import dev.mulberry.client.history.EventToken;
 import dev.mulberry.client.history.HistorySource;
 import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.session.Query;
-import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.AccountRoles;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 
-/** Runs an {@link EventSubscription} on a session's event loop. */
+/** Runs an {@link EventSubscription}, or the queries of {@code Reports}, on a session's event loop. */
 record SessionHistorySource(SessionDriver driver, boolean isOperator) implements HistorySource {
+    static SessionHistorySource of(SessionDriver driver, LogonDetails logon) {
+        return new SessionHistorySource(driver, AccountRoles.readsAllAccounts(logon.role()));
+    }
+
     static EventSubscription openSubscription(
             SessionDriver driver, LogonDetails logon, EventToken start, EventFilter filter) {
         if (start.cursors().size() != logon.shardCount()) {
             throw new IllegalArgumentException(
                     "the token has " + start.cursors().size() + " shards, but this venue has " + logon.shardCount());
         }
-        EventSubscription subscription = EventSubscription.open(
-                new SessionHistorySource(driver, logon.role() == AccountRole.OPERATOR), start, filter);
+        EventSubscription subscription = EventSubscription.open(of(driver, logon), start, filter);
         driver.getLoop().getEventLoop().terminationFuture().addListener(termination -> subscription.close());
         return subscription;
     }
@@ -30,7 +33,7 @@ record SessionHistorySource(SessionDriver driver, boolean isOperator) implements
     @Override
     public <T> CompletableFuture<T> sendQuery(Query<T> query) {
         if (driver.getCore().isClosed()) {
-            return CompletableFuture.failedFuture(new IllegalStateException("the subscription's session is closed"));
+            return CompletableFuture.failedFuture(new IllegalStateException("the session is closed"));
         }
         driver.enqueueTask(() -> driver.getCore().sendQuery(query));
         return query.getResult();

@@ -18,6 +18,7 @@ import dev.mulberry.engine.command.InstrumentCommandEncoder;
 import dev.mulberry.engine.command.JoinSiteCommandEncoder;
 import dev.mulberry.engine.command.MassCancelCommandEncoder;
 import dev.mulberry.engine.command.MessageHeaderEncoder;
+import dev.mulberry.engine.command.OperatorCancelCommandEncoder;
 import dev.mulberry.engine.command.OperatorCutoffCommandEncoder;
 import dev.mulberry.engine.command.OperatorWithdrawalCommandEncoder;
 import dev.mulberry.engine.command.OrderCommandEncoder;
@@ -395,6 +396,16 @@ public final class CommandWriter {
     public int writeAdvanceFrontier() {
         return new AdvanceFrontierCommandEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
+                .limit();
+    }
+
+    public int writeOperatorCancel(int operatorId, int accountId, int instrumentId, long targetRequestId) {
+        return new OperatorCancelCommandEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .operatorId(operatorId)
+                .accountId(accountId)
+                .instrumentId(instrumentId)
+                .targetRequestId(targetRequestId)
                 .limit();
     }
 

@@ -15,6 +15,7 @@ import dev.mulberry.engine.command.HaltCommandDecoder;
 import dev.mulberry.engine.command.InstrumentCommandDecoder;
 import dev.mulberry.engine.command.JoinSiteCommandDecoder;
 import dev.mulberry.engine.command.MessageHeaderDecoder;
+import dev.mulberry.engine.command.OperatorCancelCommandDecoder;
 import dev.mulberry.engine.command.OperatorCutoffCommandDecoder;
 import dev.mulberry.engine.command.OperatorWithdrawalCommandDecoder;
 import dev.mulberry.engine.command.PolicyCommandDecoder;
@@ -83,6 +84,10 @@ final class ControlCommands {
                 applyCutoff(new OperatorCutoffCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
             case OperatorWithdrawalCommandDecoder.TEMPLATE_ID ->
                 applyWithdrawal(new OperatorWithdrawalCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case OperatorCancelCommandDecoder.TEMPLATE_ID ->
+                scheduler
+                        .getOperatorCancels()
+                        .applyCommand(new OperatorCancelCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
             case PolicyCommandDecoder.TEMPLATE_ID ->
                 applyPolicy(new PolicyCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
             case ControlVersionCommandDecoder.TEMPLATE_ID ->

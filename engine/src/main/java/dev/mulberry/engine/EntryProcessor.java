@@ -18,6 +18,7 @@ import dev.mulberry.engine.command.InstrumentCommandDecoder;
 import dev.mulberry.engine.command.JoinSiteCommandDecoder;
 import dev.mulberry.engine.command.MassCancelCommandDecoder;
 import dev.mulberry.engine.command.MessageHeaderDecoder;
+import dev.mulberry.engine.command.OperatorCancelCommandDecoder;
 import dev.mulberry.engine.command.OperatorCutoffCommandDecoder;
 import dev.mulberry.engine.command.OperatorWithdrawalCommandDecoder;
 import dev.mulberry.engine.command.OrderCommandDecoder;
@@ -315,6 +316,7 @@ final class EntryProcessor {
             case MassCancelCommandDecoder.TEMPLATE_ID -> MassCancelCommandDecoder.targetRequestIdEncodingOffset();
             case OperatorCutoffCommandDecoder.TEMPLATE_ID -> OperatorCutoffCommandDecoder.BLOCK_LENGTH;
             case OperatorWithdrawalCommandDecoder.TEMPLATE_ID -> OperatorWithdrawalCommandDecoder.BLOCK_LENGTH;
+            case OperatorCancelCommandDecoder.TEMPLATE_ID -> OperatorCancelCommandDecoder.BLOCK_LENGTH;
             case CloseCommandDecoder.TEMPLATE_ID -> CloseCommandDecoder.BLOCK_LENGTH;
             case ImportCommandDecoder.TEMPLATE_ID -> ImportCommandDecoder.BLOCK_LENGTH;
             case HaltCommandDecoder.TEMPLATE_ID -> HaltCommandDecoder.BLOCK_LENGTH;

@@ -5,6 +5,7 @@ import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.SnapshotLoader;
 import dev.mulberry.engine.matching.WaitingOrders;
+import dev.mulberry.engine.report.OpenRequests;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.engine.site.InstrumentControls;
@@ -350,6 +351,10 @@ public final class ShardEngine {
      */
     public int scanPostingQuotas(int instrumentId, int cursor, int maxRowCount, List<PostingQuota> quotas) {
         return queries.scanPostingQuotas(instrumentId, cursor, maxRowCount, quotas);
+    }
+
+    public OpenRequests getOpenRequests() {
+        return processor.getScheduler().getOpenRequests();
     }
 
     /** Returns the index of the first event of a request that this site ran and still remembers, or 0. */

@@ -11,7 +11,6 @@ import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.SumTrees;
-import dev.mulberry.protocol.PostingState;
 import dev.mulberry.protocol.Side;
 import java.util.ArrayList;
 import java.util.List;
@@ -127,7 +126,7 @@ final class ShardQueries {
                 postings.getRequestId(posting),
                 postings.getHome(posting),
                 postings.getSide(posting),
-                getState(posting),
+                state.getPostingState(posting),
                 postings.getPrice(posting),
                 escrow.getIssued(posting),
                 escrow.getFilled(posting),
@@ -137,18 +136,5 @@ final class ShardQueries {
                 inFlight,
                 escrow.getInDoubt(posting),
                 stranded);
-    }
-
-    private PostingState getState(int posting) {
-        if (postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED | Postings.FLAG_STOPPED | Postings.FLAG_WITHDRAWN)
-                || state.withdrawals().coversPosting(posting)) {
-            return PostingState.CANCEL_PENDING;
-        }
-        if (postings.hasAnyFlag(posting, Postings.FLAG_FROZEN)) {
-            return PostingState.AMEND_PENDING;
-        }
-        return postings.hasAnyFlag(posting, Postings.FLAG_SUSPENDED | Postings.FLAG_HELD)
-                ? PostingState.SUSPENDED
-                : PostingState.ACTIVE;
     }
 }

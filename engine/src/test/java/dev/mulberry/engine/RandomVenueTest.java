@@ -44,6 +44,7 @@ class RandomVenueTest {
                             EventType.MASS_CANCEL_ACCEPTED,
                             EventType.MASS_CANCELLED,
                             EventType.FRONTIER_MARKER,
+                            EventType.OPERATOR_CANCEL,
                             EventType.CUTOFFS_APPLIED)));
         }
     }

@@ -12,9 +12,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Writes rows as CSV records with one fixed set of columns. */
+/** Writes rows as CSV records with a fixed set of columns. */
 final class CsvRowWriter implements RowWriter {
-    static final List<String> COLUMNS = Stream.of(
+    static final List<String> HISTORY_COLUMNS = Stream.of(
                     List.of(
                             "shard",
                             "event_id",
@@ -33,9 +33,6 @@ final class CsvRowWriter implements RowWriter {
             .flatMap(List::stream)
             .toList();
 
-    private static final Map<String, Integer> INDEXES_BY_COLUMN =
-            COLUMNS.stream().collect(Collectors.toMap(String::intern, COLUMNS::indexOf));
-
     /** A spreadsheet evaluates a cell that starts with one of these. The apostrophe is here to keep escaping reversible. */
     private static final String ESCAPED_PREFIXES = "=+-@\t\r'";
 
@@ -43,12 +40,19 @@ final class CsvRowWriter implements RowWriter {
 
     private final StringWriter text = new StringWriter();
     private final CsvWriter csv = CsvWriter.builder().build(text);
-    private final @Nullable Object[] values = new Object[COLUMNS.size()];
-    private final @Nullable String[] cells = new String[COLUMNS.size()];
+    private final Map<String, Integer> indexesByColumn;
+    private final @Nullable Object[] values;
+    private final @Nullable String[] cells;
+
+    CsvRowWriter(List<String> columns) {
+        indexesByColumn = columns.stream().collect(Collectors.toMap(String::intern, columns::indexOf));
+        values = new Object[columns.size()];
+        cells = new String[columns.size()];
+    }
 
     @Override
     public void putValue(String column, Object value) {
-        Integer index = INDEXES_BY_COLUMN.get(column);
+        Integer index = indexesByColumn.get(column);
         if (index != null) {
             values[index] = value;
         }

@@ -20,13 +20,13 @@ import java.util.function.Predicate;
 public enum ExportFormat {
     CSV {
         @Override
-        String formatHeader() {
-            return String.join(",", CsvRowWriter.COLUMNS) + "\r\n";
+        String formatHeader(List<String> columns) {
+            return String.join(",", columns) + "\r\n";
         }
 
         @Override
-        RowWriter createWriter() {
-            return new CsvRowWriter();
+        RowWriter createWriter(List<String> columns) {
+            return new CsvRowWriter(columns);
         }
 
         @Override
@@ -40,12 +40,12 @@ public enum ExportFormat {
 
     JSONL {
         @Override
-        String formatHeader() {
+        String formatHeader(List<String> columns) {
             return "";
         }
 
         @Override
-        RowWriter createWriter() {
+        RowWriter createWriter(List<String> columns) {
             return new JsonRowWriter();
         }
 
@@ -64,9 +64,17 @@ public enum ExportFormat {
 
     private static final ObjectMapper JSON = new ObjectMapper();
 
-    abstract String formatHeader();
+    abstract String formatHeader(List<String> columns);
 
-    abstract RowWriter createWriter();
+    abstract RowWriter createWriter(List<String> columns);
+
+    String formatHistoryHeader() {
+        return formatHeader(CsvRowWriter.HISTORY_COLUMNS);
+    }
+
+    RowWriter createHistoryWriter() {
+        return createWriter(CsvRowWriter.HISTORY_COLUMNS);
+    }
 
     /** Passes rows to {@code handler} until it returns false, and adds the location to its {@link IllegalArgumentException}. */
     abstract void readRows(Path file, Predicate<ExportRow> handler) throws IOException;

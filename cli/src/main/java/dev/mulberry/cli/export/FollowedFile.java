@@ -27,7 +27,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
- * The output of {@code history export --follow}, which holds each event once however the command is stopped.
+ * The output of {@code history export --follow} or {@code trades export --follow}, which holds each row once however the command is stopped.
  *
  * <p>A checkpoint beside it holds a token and the length of the synced rows that the token covers. A restart also keeps
  * the complete rows after that length, so a program that reads the growing file never sees a row twice.
@@ -35,7 +35,7 @@ import java.util.stream.IntStream;
 public final class FollowedFile implements AutoCloseable {
     private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(1);
     private static final Pattern ROW_START = Pattern.compile(
-            "(\\d+,|\\{\"shard\":\\d+,\"event_id\":\")(?<site>[abc])(?<incarnation>\\d+)-(?<shard>\\d+)-(?<index>\\d+)");
+            "(\\d+,|\\{\"shard\":\\d+,\"event_id\":\"|\\{\"fill_id\":\")?(?<site>[abc])(?<incarnation>\\d+)-(?<shard>\\d+)-(?<index>\\d+)");
 
     private final SortedMap<Integer, ShardDigest> digestsByShard = new TreeMap<>();
     private final FileChannel channel;
@@ -62,7 +62,11 @@ public final class FollowedFile implements AutoCloseable {
      * @param selection one word that identifies the account and the filter, which a continuation must not change
      */
     public static FollowedFile open(Path file, String selection, EventToken start) throws IOException {
-        String header = ExportFormat.ofFile(file).formatHeader();
+        return open(file, selection, start, ExportFormat.ofFile(file).formatHistoryHeader());
+    }
+
+    /** Like the other overload, for rows that start with a fill id below {@code header}. */
+    public static FollowedFile open(Path file, String selection, EventToken start, String header) throws IOException {
         if (isOrdinaryExport(file)) {
             throw new IllegalArgumentException(
                     file + " is an export that was written without --follow; name a new file");
@@ -108,11 +112,11 @@ public final class FollowedFile implements AutoCloseable {
         return List.copyOf(digestsByShard.values());
     }
 
-    /** Returns the shards whose current digest the caller must put before it appends {@code batch}. */
-    public List<Integer> listShardsDueForDigest(HistoryBatch batch) {
+    /** Returns the shards whose current digest the caller must put before it advances to {@code nextToken}. */
+    public List<Integer> listShardsDueForDigest(EventToken nextToken) {
         boolean checkpointDue = System.nanoTime() - checkpointNanos >= CHECKPOINT_INTERVAL.toNanos();
         List<Integer> changedShards = IntStream.range(0, token.cursors().size())
-                .filter(shard -> !batch.token()
+                .filter(shard -> !nextToken
                         .cursors()
                         .get(shard)
                         .equals(checkpointToken.cursors().get(shard)))
@@ -133,9 +137,14 @@ public final class FollowedFile implements AutoCloseable {
     }
 
     public void appendBatch(HistoryBatch batch, RowFormatter formatter) throws IOException {
-        writeText(
-                formatter.formatEvents(batch.events(), ExportFormat.ofFile(file).createWriter()));
-        token = batch.token();
+        appendText(
+                formatter.formatEvents(batch.events(), ExportFormat.ofFile(file).createHistoryWriter()));
+        advanceToken(batch.token());
+    }
+
+    /** Records that {@code nextToken} covers all rows that have been appended. */
+    public void advanceToken(EventToken nextToken) throws IOException {
+        token = nextToken;
         if (hasUnsavedDigest) {
             writeCheckpoint();
         }
@@ -170,7 +179,7 @@ public final class FollowedFile implements AutoCloseable {
         }
         if (channel.size() == 0) {
             writeCheckpoint();
-            writeText(header);
+            appendText(header);
         }
         ByteBuffer actualHeader = ByteBuffer.allocate(header.length());
         channel.read(actualHeader, 0);
@@ -185,7 +194,8 @@ public final class FollowedFile implements AutoCloseable {
     private long readCheckpoint() throws IOException {
         Checkpoint checkpoint = Checkpoint.readFile(checkpointFile);
         if (!checkpoint.selection().equals(selection)) {
-            throw new IllegalArgumentException(file + " was started with another --account or --internal-events");
+            throw new IllegalArgumentException(
+                    file + " was started by another command or --account, or with options that select other rows");
         }
         token = checkpoint.token();
         checkpoint.digests().forEach(this::putDigest);
@@ -220,7 +230,7 @@ public final class FollowedFile implements AutoCloseable {
         return length;
     }
 
-    private void writeText(String text) throws IOException {
+    public void appendText(String text) throws IOException {
         Channels.newOutputStream(channel).write(text.getBytes(UTF_8));
     }
 

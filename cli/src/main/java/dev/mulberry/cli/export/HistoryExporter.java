@@ -4,7 +4,6 @@ import dev.mulberry.client.model.HistoryPage;
 import dev.mulberry.client.model.HistoryQuery;
 import dev.mulberry.protocol.HistoryView;
 import dev.mulberry.protocol.Protocol;
-import dev.mulberry.storage.file.DurableFiles;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -21,7 +20,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
-import org.agrona.IoUtil;
 
 /**
  * Writes an export: the ranges, then each shard's events in history order. Several shards are read at once into
@@ -50,12 +48,13 @@ public final class HistoryExporter {
      */
     public long exportHistory(List<ShardRange> ranges, Path outputFile) throws IOException, InterruptedException {
         ExportFormat format = ExportFormat.ofFile(outputFile);
-        if (Files.exists(outputFile)) {
-            throw new IllegalArgumentException(outputFile + " already exists; name a new file");
-        }
-        Path parent = DurableFiles.createDirectories(
-                Objects.requireNonNull(outputFile.toAbsolutePath().getParent()));
-        Path workDirectory = Files.createTempDirectory(parent, ".export-");
+        NewFiles.writeFile(outputFile, file -> writeParts(ranges, format, file));
+        return eventCount.sumThenReset();
+    }
+
+    private void writeParts(List<ShardRange> ranges, ExportFormat format, Path file)
+            throws IOException, InterruptedException {
+        Path workDirectory = Objects.requireNonNull(file.getParent());
         try (ExecutorService formatters = Executors.newFixedThreadPool(FORMATTER_THREAD_COUNT);
                 ExecutorService executor = Executors.newFixedThreadPool(
                         Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()))) {
@@ -63,9 +62,7 @@ public final class HistoryExporter {
                     .map(range -> executor.submit(() -> writeShard(range, format, workDirectory, formatters)))
                     .toList();
             try {
-                Path joinedFile = joinParts(ranges, parts, format, workDirectory.resolve("export"));
-                DurableFiles.syncPath(joinedFile);
-                DurableFiles.syncDirectoryEntry(Files.move(joinedFile, outputFile));
+                joinParts(ranges, parts, format, file);
             } finally {
                 executor.shutdownNow();
             }
@@ -74,27 +71,23 @@ public final class HistoryExporter {
                     "the export failed: "
                             + Objects.requireNonNullElse(e.getCause(), e).getMessage(),
                     e);
-        } finally {
-            IoUtil.delete(workDirectory.toFile(), true);
         }
-        return eventCount.sumThenReset();
     }
 
-    private static Path joinParts(List<ShardRange> ranges, List<Future<Path>> parts, ExportFormat format, Path file)
+    private static void joinParts(List<ShardRange> ranges, List<Future<Path>> parts, ExportFormat format, Path file)
             throws IOException, InterruptedException, ExecutionException {
         try (OutputStream output = Files.newOutputStream(file)) {
-            RowWriter writer = format.createWriter();
+            RowWriter writer = format.createHistoryWriter();
             for (ShardRange range : ranges) {
                 range.toRow().forEach(writer::putValue);
                 writer.endRow();
             }
-            output.write((format.formatHeader() + writer.finishText()).getBytes(StandardCharsets.UTF_8));
+            output.write((format.formatHistoryHeader() + writer.finishText()).getBytes(StandardCharsets.UTF_8));
             for (Future<Path> part : parts) {
                 Files.copy(part.get(), output);
                 Files.delete(part.get());
             }
         }
-        return file;
     }
 
     private Path writeShard(ShardRange range, ExportFormat format, Path directory, ExecutorService formatters)
@@ -116,8 +109,9 @@ public final class HistoryExporter {
                 boolean complete =
                         page.endReached() || events.size() < page.events().size();
                 nextPage = complete ? null : history.apply(query.withAfter(page.nextCursor()));
-                formattedPages.add(formatters.submit(() ->
-                        formatter.formatEvents(events, format.createWriter()).getBytes(StandardCharsets.UTF_8)));
+                formattedPages.add(formatters.submit(() -> formatter
+                        .formatEvents(events, format.createHistoryWriter())
+                        .getBytes(StandardCharsets.UTF_8)));
                 while (formattedPages.size() > (complete ? 0 : FORMATTER_THREAD_COUNT)) {
                     output.write(formattedPages.remove().get());
                 }

@@ -5,7 +5,7 @@ import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.Request;
-import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.AccountRoles;
 import dev.mulberry.protocol.BookDecoder;
 import dev.mulberry.protocol.BooleanType;
 import dev.mulberry.protocol.CancelEndedDecoder;
@@ -20,6 +20,7 @@ import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.InstrumentListDecoder;
 import dev.mulberry.protocol.LogClosedDecoder;
 import dev.mulberry.protocol.MassCancelAcceptedDecoder;
+import dev.mulberry.protocol.OpenRequestPageDecoder;
 import dev.mulberry.protocol.OperatorResponseDecoder;
 import dev.mulberry.protocol.PendingSitesDecoder;
 import dev.mulberry.protocol.Protocol;
@@ -33,6 +34,7 @@ import dev.mulberry.protocol.SelectShardsEncoder;
 import dev.mulberry.protocol.ShardLeadersDecoder;
 import dev.mulberry.protocol.StreamPositionsDecoder;
 import dev.mulberry.protocol.SubscribeReportsEncoder;
+import dev.mulberry.protocol.TradePageDecoder;
 import dev.mulberry.protocol.UnreachableSitesDecoder;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -390,7 +392,7 @@ public final class SessionCore {
             setOtherSites(link.getOtherSites());
             window.startLink(link);
             FrameWriter writer = link.getWriter();
-            boolean subscribes = newLogon.role() != AccountRole.OPERATOR || options.isDropCopy();
+            boolean subscribes = !AccountRoles.readsAllAccounts(newLogon.role()) || options.isDropCopy();
             long venueShardMask = -1L >>> (Long.SIZE - newLogon.shardCount());
             streamStart.beginSubscription(
                     subscribes ? getShardMask() & venueShardMask : 0, cursors, nanoClock.getAsLong());
@@ -401,7 +403,7 @@ public final class SessionCore {
                 SubscribeReportsEncoder subscription = writer.beginFrame(new SubscribeReportsEncoder())
                         .cancelOnDisconnectMillis(
                                 (int) options.getCancelOnDisconnect().toMillis())
-                        .dropCopy(Protocol.encodeBoolean(newLogon.role() == AccountRole.OPERATOR));
+                        .dropCopy(Protocol.encodeBoolean(AccountRoles.readsAllAccounts(newLogon.role())));
                 cursors.encodeSubscription(subscription, newLogon.shardCount());
                 writer.endFrame(subscription);
             }
@@ -483,6 +485,8 @@ public final class SessionCore {
                         DigestDecoder.TEMPLATE_ID,
                         HistoryPageDecoder.TEMPLATE_ID,
                         InstrumentListDecoder.TEMPLATE_ID,
+                        OpenRequestPageDecoder.TEMPLATE_ID,
+                        TradePageDecoder.TEMPLATE_ID,
                         OperatorResponseDecoder.TEMPLATE_ID,
                         PendingSitesDecoder.TEMPLATE_ID,
                         QuotaDecoder.TEMPLATE_ID,

@@ -48,7 +48,7 @@ public enum EventField {
     TIMESTAMP_C,
     /** For a repeated or deferred mass cancel, the time since a site first accepted it. */
     AGE_MILLIS,
-    /** The session that sent a mass cancel, which supersedes its lower ones of that scope; or 0. */
+    /** The session that sent a mass cancel, which supersedes its lower ones of that scope; or 0. In OPERATOR_CANCEL, the operator's account. */
     SENDER_ID;
 
     private static final EventField[] SITE_QUANTITIES = {QUANTITY_A, QUANTITY_B, QUANTITY_C};

@@ -104,6 +104,8 @@ public enum EventType {
      * version 3, UNKNOWN_TARGET has no total and stands for OUTCOME_UNKNOWN.
      */
     CANCELLED(10, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, POSTING_SITE, FILLED_QUANTITY, REASON),
+    /** The operator with the account id SENDER_ID cancels the target. The cancel's events follow, with request id 0. It is not reported. */
+    OPERATOR_CANCEL(70, ACCOUNT_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, SENDER_ID),
     /** Ends a tombstone whose cancel was answered by ORDER_CANCELLED. It is not reported. */
     TOMBSTONE_REMOVED(11, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, POSTING_SITE),
     /** The origin has logged a tombstone's target (TARGET_CLOSED), or never has (UNKNOWN_TARGET). It is not reported. */

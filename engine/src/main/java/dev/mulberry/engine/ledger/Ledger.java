@@ -101,6 +101,7 @@ final class Ledger {
                     CUTOFFS_APPLIED,
                     QUOTA_REQUESTED,
                     FRONTIER_MARKER,
+                    OPERATOR_CANCEL,
                     TRADING_HALTED,
                     TRADING_RESUMED -> {}
         }

@@ -368,7 +368,7 @@ public final class PendingRequests extends RequestRows {
         return getCount() + overflow.getCount();
     }
 
-    boolean hasTombstone(int accountId, long requestId, int instrumentId) {
+    public boolean hasTombstone(int accountId, long requestId, int instrumentId) {
         int request = findFirst(accountId, requestId, instrumentId);
         while (request != NO_ROW && !isTombstone(request)) {
             request = findNext(request);

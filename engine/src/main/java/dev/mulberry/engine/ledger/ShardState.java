@@ -11,6 +11,7 @@ import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.WorkBudget;
+import dev.mulberry.protocol.PostingState;
 
 /** The parts of a shard's state that its components share. */
 public record ShardState(
@@ -79,6 +80,19 @@ public record ShardState(
     public boolean isReserveUsable() {
         return reserves.isLocalReserveUsable()
                 && (contacts.getAvailableSites() & Sites.getPeerSet(getLocalSite())) != Sites.EMPTY_SET;
+    }
+
+    public PostingState getPostingState(int posting) {
+        if (postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED | Postings.FLAG_STOPPED | Postings.FLAG_WITHDRAWN)
+                || withdrawals.coversPosting(posting)) {
+            return PostingState.CANCEL_PENDING;
+        }
+        if (postings.hasAnyFlag(posting, Postings.FLAG_FROZEN)) {
+            return PostingState.AMEND_PENDING;
+        }
+        return postings.hasAnyFlag(posting, Postings.FLAG_SUSPENDED | Postings.FLAG_HELD)
+                ? PostingState.SUSPENDED
+                : PostingState.ACTIVE;
     }
 
     public int getLocalSite() {

@@ -7,10 +7,14 @@ import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.report.OpenRequest;
 import dev.mulberry.engine.state.RequestRows;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.RowScan;
+import dev.mulberry.protocol.PostingState;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.RequestKind;
+import dev.mulberry.protocol.Side;
 import java.util.function.IntConsumer;
 
 /**
@@ -133,6 +137,24 @@ final class RemoteOrders extends RequestRows {
                 }
             }
         }
+    }
+
+    OpenRequest describeOrder(int row) {
+        int accountId = getAccountId(row);
+        int instrumentId = getInstrumentId(row);
+        boolean isCancelPending = state.pending().hasTombstone(accountId, getSecondKey(row), instrumentId);
+        return new OpenRequest(
+                RequestKind.ORDER,
+                accountId,
+                getSecondKey(row),
+                instrumentId,
+                table.getInt(row, ORIGIN),
+                Side.get((short) table.getInt(row, SIDE)),
+                isCancelPending ? PostingState.CANCEL_PENDING : PostingState.ACTIVE,
+                table.get(row, PRICE),
+                table.get(row, FILLED) + table.get(row, REMAINING),
+                table.get(row, FILLED),
+                table.get(row, REMAINING));
     }
 
     /** Ends the scan's next order if this site has inherited it. */

@@ -29,6 +29,8 @@ import dev.mulberry.engine.legacy.Rules5MassCancels;
 import dev.mulberry.engine.legacy.VenueCloses;
 import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.policy.QuotaMover;
+import dev.mulberry.engine.report.OpenRequests;
+import dev.mulberry.engine.report.OperatorCancels;
 import dev.mulberry.engine.state.RowPool;
 import dev.mulberry.engine.state.RowScan;
 import java.util.function.IntConsumer;
@@ -61,6 +63,8 @@ public final class RequestScheduler {
     private final EarlyCancels earlyCancels;
     private final WithdrawnRows withdrawnRows;
     private final RemoteOrders remoteOrders;
+    private final OpenRequests openRequests;
+    private final OperatorCancels operatorCancels;
     private final RowScan postingScan;
     private final RowScan pendingScan;
     private final RowScan bookScan;
@@ -99,6 +103,8 @@ public final class RequestScheduler {
         remoteOrders = new RemoteOrders(state, log);
         postingScan = new RowScan(state.store(), "lifecycle.postingScan", postings);
         pendingScan = new RowScan(state.store(), "lifecycle.pendingScan", pending);
+        openRequests = new OpenRequests(state, orders, remoteOrders, remoteOrders::describeOrder);
+        operatorCancels = new OperatorCancels(state, log, openRequests, cancels);
         bookScan =
                 new RowScan(state.store(), "lifecycle.bookScan", state.books().getRows());
         state.store()
@@ -285,6 +291,14 @@ public final class RequestScheduler {
 
     public OperatorWithdrawals getOperatorWithdrawals() {
         return operatorWithdrawals;
+    }
+
+    public OpenRequests getOpenRequests() {
+        return openRequests;
+    }
+
+    public OperatorCancels getOperatorCancels() {
+        return operatorCancels;
     }
 
     public OperatorCutoffs getOperatorCutoffs() {

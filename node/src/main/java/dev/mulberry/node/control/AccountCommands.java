@@ -8,6 +8,7 @@ import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.reference.SecretHash;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.AccountRoles;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Secrets;
 import java.util.LinkedHashMap;
@@ -15,20 +16,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /** The operator commands for accounts. */
 final class AccountCommands {
 
-    private static final int LIST_PAGE_SIZE = 4000;
+    private static final int LIST_PAGE_SIZE = 2500;
+
+    /** A site of an earlier release would stop at a viewer, and drop a firm. */
+    private static final int FIRM_RULES_VERSION = 6;
 
     private AccountCommands() {}
 
     static void registerCommands(ControlLoop control, NodeContext node) {
-        control.registerEdit("accounts.load", Scope.WRITER, AccountCommands::loadAccounts);
+        control.registerEdit("accounts.load", Scope.WRITER, (rows, changes) -> loadAccounts(rows, changes, node));
         control.registerEdit("accounts.limit", Scope.WRITER, AccountCommands::limitAccount);
-        // A writer of release 0.6.0 would ignore a suspension timeout, and refuses these names instead.
-        control.registerEdit("accounts.define", Scope.WRITER, AccountCommands::loadAccounts);
+        // A writer of release 0.6.0 would ignore a suspension timeout or a firm, and refuses these names instead.
+        control.registerEdit("accounts.define", Scope.WRITER, (rows, changes) -> loadAccounts(rows, changes, node));
         control.registerEdit("accounts.define-limits", Scope.WRITER, AccountCommands::limitAccount);
         control.registerEdit("accounts.rotate", Scope.WRITER, (rows, changes) -> {
             Account account = findEditableAccount(rows.getFirst(), changes);
@@ -53,12 +56,13 @@ final class AccountCommands {
     }
 
     /**
-     * Rows are name, role, secret, the two limits, "new" if the secret must take effect, and the suspension timeout. A
+     * Rows are name, role, secret, the two limits, "new" if the secret must take effect, the suspension timeout and the firm. A
      * reloaded file must not revive a rotated secret, so it is kept.
      */
-    private static String loadAccounts(List<Arguments> rows, ChangeSet changes) {
+    private static String loadAccounts(List<Arguments> rows, ChangeSet changes, NodeContext node) {
         ReferenceData data = changes.getData();
         Map<String, Account> accountsByName = new LinkedHashMap<>();
+        FirmAssigner firms = new FirmAssigner(data.getFirms());
         int createdCount = 0;
         for (Arguments row : rows) {
             String name = row.parseArgument(0, "account", Account::requireValidName);
@@ -74,7 +78,14 @@ final class AccountCommands {
                         "account " + name
                                 + " was created meanwhile with another secret, so the one just generated does not work; use the secrets file of the earlier load");
             }
-            Account limited = applySuspensionTimeout(applyLimits(account, row, 3), row, 6);
+            Account limited = firms.assignFirm(applySuspensionTimeout(applyLimits(account, row, 3), row, 6), row, 7);
+            if ((role == AccountRole.VIEWER || !limited.firm().isNone())
+                    && node.getSiteRulesVersion() < FIRM_RULES_VERSION) {
+                throw new CommandException(
+                        Reason.UNSUPPORTED_VERSION,
+                        "account " + name
+                                + " has a firm or the role viewer, which need every node upgraded from 0.6.0");
+            }
             if (!limited.equals(account)) {
                 requireEditable(name);
             }
@@ -84,7 +95,8 @@ final class AccountCommands {
         }
         changes.defineAccounts(List.copyOf(accountsByName.values()));
         return "created " + createdCount + " accounts; " + (rows.size() - createdCount)
-                + " existed and keep their secrets";
+                + " existed and keep their secrets"
+                + (firms.countNewFirms() == 0 ? "" : "; created " + firms.countNewFirms() + " firms");
     }
 
     private static String limitAccount(List<Arguments> rows, ChangeSet changes) {
@@ -107,7 +119,8 @@ final class AccountCommands {
                         account.maxQuantity(),
                         account.maxRequestsPerSecond(),
                         account.suspendAfterMillis(),
-                        data.isDisabled(account.id())))
+                        data.isDisabled(account.id()),
+                        account.firm().name()))
                 .toList();
     }
 
@@ -146,11 +159,11 @@ final class AccountCommands {
     }
 
     private static AccountRole parseRole(String name, String role) {
-        return Stream.of(AccountRole.TRADER, AccountRole.DEALER, AccountRole.OPERATOR)
+        return AccountRoles.ALL.stream()
                 .filter(candidate -> candidate.name().equalsIgnoreCase(role))
                 .findAny()
                 .orElseThrow(() -> new CommandException(
-                        "role '" + role + "' of account " + name + " must be trader, dealer or operator"));
+                        "role '" + role + "' of account " + name + " must be trader, dealer, operator or viewer"));
     }
 
     private static SecretHash hashNewSecret(Arguments row, int index) {

@@ -1,6 +1,7 @@
 package dev.mulberry.node.control;
 
 import dev.mulberry.protocol.AccountRole;
+import java.util.Objects;
 
 /** An account as the {@code accounts.list} command shows it, without its secret hash. */
 public record AccountRow(
@@ -10,4 +11,10 @@ public record AccountRow(
         long maxQuantity,
         int maxRequestsPerSecond,
         int suspendAfterMillis,
-        boolean disabled) {}
+        boolean disabled,
+        String firm) {
+    /** A node of release 0.6.0 sends no firm. */
+    public AccountRow {
+        firm = Objects.requireNonNullElse(firm, "");
+    }
+}

@@ -107,11 +107,27 @@ final class ChangeDescriber {
     private void describeAccount(Change change, Account account) {
         Account previous = accountsById.put(account.id(), account);
         if (previous == null) {
-            addRow(change, "create account", account.name(), account.role() + ", " + formatLimits(account));
+            addRow(
+                    change,
+                    "create account",
+                    account.name(),
+                    account.role() + ", " + formatLimits(account)
+                            + (account.firm().isNone()
+                                    ? ""
+                                    : ", firm " + account.firm().name()));
         } else if (!previous.secretHash().equals(account.secretHash())) {
             addRow(change, "rotate secret", account.name(), "");
         } else {
-            addRow(change, "set limits", account.name(), formatUpdate(formatLimits(account), formatLimits(previous)));
+            if (!previous.firm().equals(account.firm())) {
+                addRow(change, "set firm", account.name(), account.firm().name());
+            }
+            if (!previous.withFirm(account.firm()).equals(account)) {
+                addRow(
+                        change,
+                        "set limits",
+                        account.name(),
+                        formatUpdate(formatLimits(account), formatLimits(previous)));
+            }
         }
     }
 

@@ -17,6 +17,7 @@ import dev.mulberry.node.control.codec.RemoveRestrictionEncoder;
 import dev.mulberry.node.control.codec.RestrictionKind;
 import dev.mulberry.node.control.codec.SetSiteStateEncoder;
 import dev.mulberry.node.reference.Account;
+import dev.mulberry.node.reference.Firm;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.reference.SiteState;
 import dev.mulberry.node.runtime.NodeId;
@@ -39,10 +40,10 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** Collects the changes of one command. An edit that would have no effect adds nothing, so commands are idempotent. */
 public final class ChangeSet {
-    /** Keeps a change within the 128 KiB of a Raft entry at the longest symbols and account names. */
+    /** Keeps a change within the 128 KiB of a Raft entry at the longest symbols and names. */
     private static final int INSTRUMENTS_PER_CHANGE = 5000;
 
-    private static final int ACCOUNTS_PER_CHANGE = 800;
+    private static final int ACCOUNTS_PER_CHANGE = 500;
 
     private final ReferenceState state;
     private final RandomGenerator random;
@@ -138,9 +139,17 @@ public final class ChangeSet {
                         .maxQuantity(account.maxQuantity())
                         .maxRequestsPerSecond(account.maxRequestsPerSecond())
                         .suspendAfterMillis(account.suspendAfterMillis())
+                        .firmId(account.firm().id())
                         .name(account.name())
                         .secretSha256(account.secretHash().sha256());
             }
+            List<Firm> firms = batch.stream()
+                    .map(Account::firm)
+                    .filter(firm -> !firm.isNone())
+                    .distinct()
+                    .toList();
+            DefineAccountsEncoder.FirmsEncoder firmRows = encoder.firmsCount(firms.size());
+            firms.forEach(firm -> firmRows.next().firmId(firm.id()).name(firm.name()));
             endChange(encoder);
         }
     }

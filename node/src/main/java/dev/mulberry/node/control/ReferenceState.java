@@ -19,6 +19,7 @@ import dev.mulberry.node.control.legacy.CloseNumbers;
 import dev.mulberry.node.control.legacy.DisableNumbers;
 import dev.mulberry.node.control.legacy.RestrictionNumbers;
 import dev.mulberry.node.reference.Account;
+import dev.mulberry.node.reference.Firm;
 import dev.mulberry.node.reference.OperatorCutoff;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.reference.SecretHash;
@@ -29,6 +30,7 @@ import dev.mulberry.protocol.InstrumentRules;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -314,8 +316,11 @@ final class ReferenceState {
 
     static List<Account> decodeAccounts(ControlMessage message) {
         List<Account> accounts = new ArrayList<>();
-        for (DefineAccountsDecoder.AccountsDecoder row :
-                message.decode(new DefineAccountsDecoder()).accounts()) {
+        DefineAccountsDecoder definition = message.decode(new DefineAccountsDecoder());
+        definition.accounts().forEach(DefineAccountsDecoder.AccountsDecoder::sbeSkip);
+        Map<Integer, Firm> firmsById = new HashMap<>();
+        definition.firms().forEach(row -> firmsById.put(row.firmId(), new Firm(row.firmId(), row.name())));
+        for (DefineAccountsDecoder.AccountsDecoder row : definition.sbeRewind().accounts()) {
             // A change of an earlier release lacks the field, and its decoder returns a negative value.
             int suspendAfterMillis = Math.max(Account.UNLIMITED, row.suspendAfterMillis());
             accounts.add(new Account(
@@ -325,7 +330,8 @@ final class ReferenceState {
                     new SecretHash(row.secretSha256()),
                     row.maxQuantity(),
                     row.maxRequestsPerSecond(),
-                    suspendAfterMillis));
+                    suspendAfterMillis,
+                    firmsById.getOrDefault(row.firmId(), Firm.NONE)));
         }
         return accounts;
     }

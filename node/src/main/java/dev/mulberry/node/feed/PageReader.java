@@ -103,6 +103,28 @@ final class PageReader {
         return new MergedPage(Reason.NONE, events, history.getEnd(), true);
     }
 
+    /** Reads one page of one origin log, from {@code fromIndex} up to {@code lastIndex} at most. */
+    void readLog(
+            int origin,
+            long fromIndex,
+            long lastIndex,
+            HistoryQuery filter,
+            Predicate<HistoryEvent> condition,
+            Consumer<HistoryPage> callback) {
+        long toIndex = history.getLog(origin).readRecent(fromIndex, recentEvent)
+                ? Math.min(lastIndex, fromIndex + maxSynchronousEventCount)
+                : lastIndex;
+        HistoryQuery query = new HistoryQuery(
+                fromIndex,
+                toIndex,
+                filter.maxBytes(),
+                filter.minTimestamp(),
+                filter.accounts(),
+                filter.instrument(),
+                condition);
+        history.getLog(origin).read(query, callback);
+    }
+
     private boolean isInMemoryAfter(int origin, Cursor cursor) {
         long index = LogPosition.getIndex(cursor.get(origin)) + 1;
         return index > history.getLog(origin).getLastIndex()
@@ -130,18 +152,7 @@ final class PageReader {
         /** All origins are read up to their ends at one instant, which is a causally complete cut. */
         void readOrigin(int origin, long fromIndex, HistoryQuery filter, Predicate<HistoryEvent> condition) {
             long lastIndex = history.getLog(origin).getLastIndex();
-            long toIndex = history.getLog(origin).readRecent(fromIndex, recentEvent)
-                    ? Math.min(lastIndex, fromIndex + maxSynchronousEventCount)
-                    : lastIndex;
-            HistoryQuery query = new HistoryQuery(
-                    fromIndex,
-                    toIndex,
-                    filter.maxBytes(),
-                    filter.minTimestamp(),
-                    filter.accounts(),
-                    filter.instrument(),
-                    condition);
-            history.getLog(origin).read(query, page -> {
+            readLog(origin, fromIndex, lastIndex, filter, condition, page -> {
                 addPage(origin, page, page.getNextIndex() > lastIndex);
                 if (++pageCount == originCount) {
                     callback.accept(mergePages());

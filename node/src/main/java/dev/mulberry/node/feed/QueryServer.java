@@ -15,6 +15,8 @@ import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.HistoryQueryDecoder;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.MessageBounds;
+import dev.mulberry.protocol.OpenRequestQueryDecoder;
+import dev.mulberry.protocol.OperatorCancelDecoder;
 import dev.mulberry.protocol.PendingSitesEncoder;
 import dev.mulberry.protocol.PendingSitesQueryDecoder;
 import dev.mulberry.protocol.Protocol;
@@ -24,6 +26,7 @@ import dev.mulberry.protocol.RequestIdQueryDecoder;
 import dev.mulberry.protocol.RequestIdStatusEncoder;
 import dev.mulberry.protocol.RequestStatusQueryDecoder;
 import dev.mulberry.protocol.Side;
+import dev.mulberry.protocol.TradeQueryDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -62,6 +65,8 @@ final class QueryServer {
             boolean readsEngine = frame.getTemplateId() == BookQueryDecoder.TEMPLATE_ID
                     || frame.getTemplateId() == RequestIdQueryDecoder.TEMPLATE_ID
                     || frame.getTemplateId() == PendingSitesQueryDecoder.TEMPLATE_ID
+                    || frame.getTemplateId() == OpenRequestQueryDecoder.TEMPLATE_ID
+                    || frame.getTemplateId() == OperatorCancelDecoder.TEMPLATE_ID
                     || frame.getTemplateId() == QuotaQueryDecoder.TEMPLATE_ID;
             QueryStep step = new QueryStep(
                     shard,
@@ -116,6 +121,24 @@ final class QueryServer {
                         step,
                         countPageRows(),
                         new HistoryPageRead(history, step, frame.decode(new HistoryQueryDecoder()))::start);
+            case TradeQueryDecoder.TEMPLATE_ID -> {
+                TradePageRead read = new TradePageRead(history, step, frame.decode(new TradeQueryDecoder()));
+                queueRead(step, read.isRangeEmpty() ? ROWS_PER_LOOKUP : countPageRows(), read::start);
+            }
+            case OpenRequestQueryDecoder.TEMPLATE_ID -> {
+                OpenRequestQueryDecoder query = frame.decode(new OpenRequestQueryDecoder());
+                queueRead(
+                        step,
+                        OpenRequestRead.ROWS_PER_STEP,
+                        () -> new OpenRequestRead(history, reads, step).listRequests(query));
+            }
+            case OperatorCancelDecoder.TEMPLATE_ID -> {
+                OperatorCancelDecoder cancel = frame.decode(new OperatorCancelDecoder());
+                queueRead(
+                        step,
+                        OpenRequestRead.ROWS_PER_STEP,
+                        () -> new OpenRequestRead(history, reads, step).cancelRequest(cancel));
+            }
             case DigestQueryDecoder.TEMPLATE_ID ->
                 queueRead(
                         step,

@@ -2,6 +2,7 @@ package dev.mulberry.node.feed;
 
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.node.shard.Shard;
+import dev.mulberry.protocol.Protocol;
 
 /** What a shard's leader tells dealers about the other sites, with one bit for each site. */
 final class SiteMasks {
@@ -15,6 +16,15 @@ final class SiteMasks {
         return (short) siteMask;
     }
 
+    /** Like {@link #findUnreachableSites}, without a retired site whose log is closed, because that has no more events. */
+    static short findUnreachableActiveSites(Shard shard) {
+        int siteMask = 0;
+        for (int site : Protocol.listSites(findUnreachableSites(shard))) {
+            siteMask |= isLogOpen(shard.getEngine(), site) ? 1 << site : 0;
+        }
+        return (short) siteMask;
+    }
+
     /** Returns the sites that can still fill, and have not acknowledged the event of {@code origin} at {@code index}. */
     static short findPendingSites(Shard shard, int origin, long index) {
         ShardEngine engine = shard.getEngine();
@@ -23,9 +33,12 @@ final class SiteMasks {
             long heldIndex = site == shard.getNodeContext().getSite()
                     ? engine.getLastIndex(origin)
                     : engine.getImportedIndex(site, origin);
-            boolean isLogOpen = engine.getCutoffIndex(site, engine.getIncarnation(site)) == ShardEngine.NO_CUTOFF;
-            siteMask |= isLogOpen && heldIndex < index ? 1 << site : 0;
+            siteMask |= isLogOpen(engine, site) && heldIndex < index ? 1 << site : 0;
         }
         return (short) siteMask;
+    }
+
+    private static boolean isLogOpen(ShardEngine engine, int site) {
+        return engine.getCutoffIndex(site, engine.getIncarnation(site)) == ShardEngine.NO_CUTOFF;
     }
 }

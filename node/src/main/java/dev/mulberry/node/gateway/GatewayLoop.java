@@ -25,6 +25,8 @@ import dev.mulberry.protocol.LogonDecoder;
 import dev.mulberry.protocol.LogoutDecoder;
 import dev.mulberry.protocol.MalformedFrameException;
 import dev.mulberry.protocol.MassCancelDecoder;
+import dev.mulberry.protocol.OpenRequestQueryDecoder;
+import dev.mulberry.protocol.OperatorCancelDecoder;
 import dev.mulberry.protocol.OperatorRequestDecoder;
 import dev.mulberry.protocol.OrderDecoder;
 import dev.mulberry.protocol.PendingSitesQueryDecoder;
@@ -36,6 +38,7 @@ import dev.mulberry.protocol.RequestStatusQueryDecoder;
 import dev.mulberry.protocol.SelectShardsDecoder;
 import dev.mulberry.protocol.ShardLeadersQueryDecoder;
 import dev.mulberry.protocol.SubscribeReportsDecoder;
+import dev.mulberry.protocol.TradeQueryDecoder;
 import dev.mulberry.protocol.UnsubscribeDecoder;
 import dev.mulberry.protocol.WithdrawRequestDecoder;
 import java.util.ArrayList;
@@ -251,6 +254,9 @@ public final class GatewayLoop implements ClientAcceptor {
                 case QuotaQueryDecoder.TEMPLATE_ID -> queries.onQuotaQuery(session, frame);
                 case HistoryQueryDecoder.TEMPLATE_ID -> queries.onHistoryQuery(session, frame);
                 case DigestQueryDecoder.TEMPLATE_ID -> queries.onDigestQuery(session, frame);
+                case TradeQueryDecoder.TEMPLATE_ID -> queries.onTradeQuery(session, frame);
+                case OpenRequestQueryDecoder.TEMPLATE_ID -> queries.onOpenRequestQuery(session, frame);
+                case OperatorCancelDecoder.TEMPLATE_ID -> queries.onOperatorCancel(session, frame);
                 case OperatorRequestDecoder.TEMPLATE_ID -> operatorRequests.onChunk(frame);
                 default -> {
                     // A message of a newer schema version.

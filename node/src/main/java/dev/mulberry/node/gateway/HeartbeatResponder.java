@@ -42,7 +42,7 @@ final class HeartbeatResponder {
     void onHeartbeat(Session session, Frame frame) {
         long sequence = frame.decode(new HeartbeatDecoder()).sequence();
         // A trading client replaces a standby that echoes sooner than a silent one, if both of its nodes are cut off.
-        boolean standby = !session.isSubscribed() && !session.isOperator();
+        boolean standby = !session.isSubscribed() && !session.readsAllAccounts();
         if (standby || !mayBeIsolated()) {
             sendEcho(session, sequence);
         } else {

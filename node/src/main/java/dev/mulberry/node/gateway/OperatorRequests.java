@@ -1,6 +1,7 @@
 package dev.mulberry.node.gateway;
 
 import dev.mulberry.node.control.OperatorRelay;
+import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.BooleanType;
 import dev.mulberry.protocol.Frame;
 import dev.mulberry.protocol.FrameWriter;
@@ -9,10 +10,15 @@ import dev.mulberry.protocol.OperatorResponseEncoder;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import java.io.ByteArrayOutputStream;
+import java.util.List;
 
 /** Authorizes one connection's operator commands, joins the chunks of each request and splits its result. */
 final class OperatorRequests {
     private static final int MAX_RUNNING_COUNT = 64;
+
+    /** The commands that change nothing. A command that is not listed is closed to viewers. */
+    private static final List<String> VIEWER_COMMANDS =
+            List.of("status", "node.status", "node.placement", "accounts.list", "changes.list");
 
     private final Session session;
     private final OperatorRelay relay;
@@ -28,11 +34,17 @@ final class OperatorRequests {
     void onChunk(Frame frame) {
         OperatorRequestDecoder request = frame.decode(new OperatorRequestDecoder());
         long queryId = request.queryId();
-        if (!session.isOperator()) {
+        if (!session.readsAllAccounts()) {
             session.rejectQuery(queryId, new Rejection(Reason.NOT_PERMITTED, "only an operator can run commands"));
             return;
         }
         String command = request.commandName();
+        if (session.getAccount().role() == AccountRole.VIEWER && !VIEWER_COMMANDS.contains(command)) {
+            session.rejectQuery(
+                    queryId,
+                    new Rejection(Reason.NOT_PERMITTED, "a viewer can run only the commands " + VIEWER_COMMANDS));
+            return;
+        }
         byte[] chunk = new byte[request.bodyLength()];
         request.getBody(chunk, 0, chunk.length);
         if ((body.size() > 0 && queryId != bodyQueryId)

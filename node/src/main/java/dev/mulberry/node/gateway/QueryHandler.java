@@ -6,6 +6,7 @@ import dev.mulberry.node.feed.Cursor;
 import dev.mulberry.node.feed.ReportWriter;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.Address;
+import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.BookQueryDecoder;
 import dev.mulberry.protocol.DigestQueryDecoder;
 import dev.mulberry.protocol.Frame;
@@ -20,6 +21,8 @@ import dev.mulberry.protocol.InstrumentRules;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.MessageHeaderDecoder;
 import dev.mulberry.protocol.MessageHeaderEncoder;
+import dev.mulberry.protocol.OpenRequestQueryDecoder;
+import dev.mulberry.protocol.OperatorCancelDecoder;
 import dev.mulberry.protocol.PendingSitesQueryDecoder;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.QuotaQueryDecoder;
@@ -28,6 +31,7 @@ import dev.mulberry.protocol.RequestIdQueryDecoder;
 import dev.mulberry.protocol.RequestStatusQueryDecoder;
 import dev.mulberry.protocol.ShardLeadersEncoder;
 import dev.mulberry.protocol.ShardLeadersQueryDecoder;
+import dev.mulberry.protocol.TradeQueryDecoder;
 import dev.mulberry.protocol.UnsubscribeDecoder;
 import java.nio.ByteOrder;
 import java.util.List;
@@ -90,8 +94,8 @@ final class QueryHandler {
 
     void onRequestStatusQuery(Session session, Frame frame) {
         RequestStatusQueryDecoder query = frame.decode(new RequestStatusQueryDecoder());
-        Rejection rejection = session.isOperator()
-                ? new Rejection(Reason.NOT_PERMITTED, "an operator has no requests; read the history instead")
+        Rejection rejection = session.readsAllAccounts()
+                ? new Rejection(Reason.NOT_PERMITTED, "an operator or viewer has no requests; read the history instead")
                 : RequestValidator.checkRequestId("requestId", query.requestId());
         new Call(session, query, query.queryId(), Cursor.of(query::cursor))
                 .routeByInstrument(query.instrumentId(), rejection);
@@ -99,8 +103,8 @@ final class QueryHandler {
 
     void onRequestIdQuery(Session session, Frame frame) {
         RequestIdQueryDecoder query = frame.decode(new RequestIdQueryDecoder());
-        Rejection rejection = session.isOperator()
-                ? new Rejection(Reason.NOT_PERMITTED, "an operator has no requests")
+        Rejection rejection = session.readsAllAccounts()
+                ? new Rejection(Reason.NOT_PERMITTED, "an operator or viewer has no requests")
                 : RequestValidator.checkRequestId("requestId", query.requestId());
         new Call(session, query, query.queryId(), new Cursor()).routeByInstrument(query.instrumentId(), rejection);
     }
@@ -152,15 +156,44 @@ final class QueryHandler {
         }
         Call call = new Call(
                 session, query, query.queryId(), Cursor.of(query::cursor).advanceTo(after));
-        if (query.instrumentId() != Protocol.ALL_INSTRUMENTS) {
-            Instrument instrument = call.resolveInstrument(query.instrumentId());
-            if (instrument == null) {
-                return;
-            }
-            rejection = selectFirst(
-                    rejection, checkArgument("shard", query.shard(), instrument.shard(), instrument.shard()));
+        call.routeToShard(query.shard(), query.instrumentId(), rejection);
+    }
+
+    void onTradeQuery(Session session, Frame frame) {
+        TradeQueryDecoder query = frame.decode(new TradeQueryDecoder());
+        int siteCount = context.getNode().getTopology().getSiteCount();
+        Rejection rejection = checkArgument("origin", query.origin(), 0, siteCount - 1L);
+        rejection = selectFirst(
+                rejection, checkArgument("afterPosition", query.afterPosition(), 0, query.throughPosition()));
+        Cursor through = Cursor.of(origin -> origin == query.origin() ? query.throughPosition() : LogPosition.START);
+        if (query.shard() < channels.size()
+                && channels.get(query.shard()).getProgress().isLost(through)) {
+            rejection = selectFirst(rejection, ShardProgress.HISTORY_LOST);
         }
-        call.routeToShard(query.shard(), rejection);
+        new Call(session, query, query.queryId(), Cursor.of(query::cursor).advanceTo(through))
+                .routeToShard(query.shard(), query.instrumentId(), rejection);
+    }
+
+    void onOpenRequestQuery(Session session, Frame frame) {
+        OpenRequestQueryDecoder query = frame.decode(new OpenRequestQueryDecoder());
+        new Call(session, query, query.queryId(), Cursor.of(query::cursor))
+                .routeToShard(
+                        query.shard(),
+                        query.instrumentId(),
+                        checkArgument("requestId", query.requestId(), 0, Long.MAX_VALUE));
+    }
+
+    /** It travels as a query, so that it needs no report stream and is repeated after a leader change. */
+    void onOperatorCancel(Session session, Frame frame) {
+        OperatorCancelDecoder cancel = frame.decode(new OperatorCancelDecoder());
+        Rejection rejection = session.getAccount().role() == AccountRole.OPERATOR
+                ? RequestValidator.checkRequestId("targetRequestId", cancel.targetRequestId())
+                : new Rejection(Reason.NOT_PERMITTED, "only an operator can cancel for an account");
+        if (cancel.account().isEmpty()) {
+            rejection = selectFirst(rejection, new Rejection(Reason.INVALID_ARGUMENT, "account must not be empty"));
+        }
+        new Call(session, cancel, cancel.queryId(), Cursor.of(cancel::cursor))
+                .routeByInstrument(cancel.instrumentId(), rejection);
     }
 
     void onDigestQuery(Session session, Frame frame) {
@@ -272,13 +305,30 @@ final class QueryHandler {
             }
         }
 
+        /** @param instrumentId an instrument of the shard, or {@link Protocol#ALL_INSTRUMENTS} */
+        void routeToShard(int shardId, int instrumentId, @Nullable Rejection argumentRejection) {
+            if (instrumentId == Protocol.ALL_INSTRUMENTS) {
+                routeToShard(shardId, argumentRejection);
+                return;
+            }
+            Instrument instrument = resolveInstrument(instrumentId);
+            if (instrument != null) {
+                routeToShard(
+                        shardId,
+                        selectFirst(
+                                argumentRejection,
+                                checkArgument("shard", shardId, instrument.shard(), instrument.shard())));
+            }
+        }
+
         void routeToShard(int shardId, @Nullable Rejection argumentRejection) {
             if (validateArguments(
                     selectFirst(argumentRejection, checkArgument("shard", shardId, 0, channels.size() - 1L)))) {
                 channels.get(shardId).getProgress().sendPassedCutoffs(session, cursor);
                 context.spendRows(ROWS_PER_SHARD_QUERY);
                 FrameWriter copy = copyFrame(query);
-                int accountId = session.isOperator()
+                // The leader logs which operator gave a cancel.
+                int accountId = session.readsAllAccounts() && !(query instanceof OperatorCancelDecoder)
                         ? ReportWriter.ALL_ACCOUNTS
                         : session.getAccount().id();
                 queries.submitQuery(session, queryId, new PendingQuery(shardId, copy, accountId, cursor));

@@ -34,7 +34,8 @@ final class RequestHandler {
             new Rejection(Reason.PROTOCOL_VIOLATION, "SubscribeReports must precede the first request");
     private static final Rejection SHARD_NOT_SELECTED =
             new Rejection(Reason.NOT_PERMITTED, "SelectShards left out the shard of instrumentId");
-    private static final Rejection OPERATOR_REQUEST = new Rejection(Reason.NOT_PERMITTED, "an operator cannot trade");
+    private static final Rejection OPERATOR_REQUEST =
+            new Rejection(Reason.NOT_PERMITTED, "an operator or viewer cannot trade");
     private static final Rejection REPLAY_PENDING =
             new Rejection(Reason.OVERLOADED, "the session is still replaying earlier reports of this shard");
     private static final Rejection INPUT_BACKLOG =
@@ -272,7 +273,7 @@ final class RequestHandler {
     /** Applies the checks that all requests share, and answers the request if it is invalid. */
     private boolean validateRequest(Session session, long requestId, @Nullable Rejection argumentRejection) {
         requestCounter.increment();
-        Rejection rejection = session.isOperator() ? OPERATOR_REQUEST : null;
+        Rejection rejection = session.readsAllAccounts() ? OPERATOR_REQUEST : null;
         rejection = selectFirst(rejection, session.isSubscribed() ? null : NOT_SUBSCRIBED);
         rejection = selectFirst(rejection, RequestValidator.checkRequestId("requestId", requestId));
         rejection = selectFirst(rejection, RequestValidator.checkCursor(cursor));
@@ -285,7 +286,7 @@ final class RequestHandler {
 
     /** Like {@link #validateRequest}, for a rejection that depends only on the request and the account's role. */
     private boolean validateArguments(Session session, long requestId, @Nullable Rejection rejection) {
-        if (rejection == null || session.isOperator() || !session.isSubscribed()) {
+        if (rejection == null || session.readsAllAccounts() || !session.isSubscribed()) {
             return validateRequest(session, requestId, rejection);
         }
         requestCounter.increment();

@@ -7,6 +7,7 @@ import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.RateLimiter;
 import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.AccountRoles;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.LogClosedEncoder;
 import dev.mulberry.protocol.LogoutEncoder;
@@ -127,8 +128,9 @@ final class Session {
         return dealer;
     }
 
-    boolean isOperator() {
-        return getAccount().role() == AccountRole.OPERATOR;
+    /** Returns whether the account is an operator or a viewer. */
+    boolean readsAllAccounts() {
+        return AccountRoles.readsAllAccounts(getAccount().role());
     }
 
     void setHeartbeatInterval(int intervalMillis) {
@@ -177,9 +179,9 @@ final class Session {
 
     /** Returns true if it ended the session. Other disabled accounts stay, to cancel and to receive their reports. */
     boolean logOutIfDisabledOperator(Account candidate, ReferenceData referenceData) {
-        boolean refused = candidate.role() == AccountRole.OPERATOR && referenceData.isDisabled(candidate.id());
+        boolean refused = AccountRoles.readsAllAccounts(candidate.role()) && referenceData.isDisabled(candidate.id());
         if (refused) {
-            logOut(Reason.ACCOUNT_DISABLED, "operator account " + candidate.name() + " is disabled");
+            logOut(Reason.ACCOUNT_DISABLED, "account " + candidate.name() + " is disabled");
         }
         return refused;
     }
@@ -234,7 +236,7 @@ final class Session {
 
     /** Tells a standby connection, once, that its session may move here. */
     void sendReadiness() {
-        if (!readinessSent && !closed && isAuthenticated() && !isOperator() && !isSubscribed()) {
+        if (!readinessSent && !closed && isAuthenticated() && !readsAllAccounts() && !isSubscribed()) {
             readinessSent = true;
             FrameWriter writer = getOutput();
             writer.endFrame(writer.beginFrame(new NodeReadyEncoder()));

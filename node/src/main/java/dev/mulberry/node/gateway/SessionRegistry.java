@@ -7,7 +7,7 @@ import dev.mulberry.node.reference.Account;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.Topology;
-import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.AccountRoles;
 import dev.mulberry.protocol.BooleanType;
 import dev.mulberry.protocol.Frame;
 import dev.mulberry.protocol.FrameWriter;
@@ -94,7 +94,7 @@ final class SessionRegistry {
         } else if (account == null || !account.secretHash().matchesSecret(logon.secret())) {
             context.getCounter("gateway_authentication_failures").increment();
             session.logOut(Reason.AUTHENTICATION_FAILED, "the account or the secret is wrong");
-        } else if (context.getNode().isDraining() && account.role() != AccountRole.OPERATOR) {
+        } else if (context.getNode().isDraining() && !AccountRoles.readsAllAccounts(account.role())) {
             session.logOut(Reason.SHUTTING_DOWN, DRAINING_DETAIL);
         } else if (!session.logOutIfDisabledOperator(account, referenceData)) {
             acceptLogon(session, account, intervalMillis, frame.getSchemaVersion());
@@ -117,8 +117,10 @@ final class SessionRegistry {
         int disconnectTimeoutMillis = request.cancelOnDisconnectMillis();
         if (session.isSubscribed()) {
             session.logOut(Reason.PROTOCOL_VIOLATION, "SubscribeReports may be sent once per connection");
-        } else if (session.isOperator() ? disconnectTimeoutMillis != 0 : dropCopy) {
-            session.logOut(Reason.NOT_PERMITTED, "dropCopy is for operators, and cancelOnDisconnectMillis for others");
+        } else if (session.readsAllAccounts() ? disconnectTimeoutMillis != 0 : dropCopy) {
+            session.logOut(
+                    Reason.NOT_PERMITTED,
+                    "dropCopy is for operators and viewers, and cancelOnDisconnectMillis for others");
         } else if (disconnectTimeoutMillis < 0) {
             session.logOut(Reason.INVALID_ARGUMENT, "cancelOnDisconnectMillis must not be negative");
         } else if (context.getSubscribers().getSessions(accountId).length >= MAX_SUBSCRIBERS_PER_ACCOUNT) {
@@ -147,7 +149,7 @@ final class SessionRegistry {
                     remainingCount > 0;
                     remainingCount--) {
                 Session session = sweepOrder.remove();
-                if (drainBudget > 0 && session.isAuthenticated() && !session.isOperator()) {
+                if (drainBudget > 0 && session.isAuthenticated() && !session.readsAllAccounts()) {
                     drainBudget--;
                     session.logOut(Reason.SHUTTING_DOWN, DRAINING_DETAIL);
                 }

@@ -4,7 +4,7 @@ import dev.mulberry.protocol.AccountRole;
 import java.util.regex.Pattern;
 
 /**
- * A party that can log on. Its id, name and role never change.
+ * A party that can log on. Its id, name and role never change, nor does its firm once it has one.
  *
  * @param maxQuantity largest quantity of one order or posting, or {@link #UNLIMITED}
  * @param maxRequestsPerSecond largest rate of requests other than cancels, or {@link #UNLIMITED}
@@ -17,13 +17,14 @@ public record Account(
         SecretHash secretHash,
         long maxQuantity,
         int maxRequestsPerSecond,
-        int suspendAfterMillis) {
+        int suspendAfterMillis,
+        Firm firm) {
     public static final int UNLIMITED = 0;
 
     public static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@-]{0,63}");
 
     public Account(int id, String name, AccountRole role, SecretHash secretHash) {
-        this(id, name, role, secretHash, UNLIMITED, UNLIMITED, UNLIMITED);
+        this(id, name, role, secretHash, UNLIMITED, UNLIMITED, UNLIMITED, Firm.NONE);
     }
 
     /** Returns {@code name}, or throws {@link IllegalArgumentException} if no account may have it. */
@@ -35,14 +36,19 @@ public record Account(
     }
 
     public Account withSecretHash(SecretHash newSecretHash) {
-        return new Account(id, name, role, newSecretHash, maxQuantity, maxRequestsPerSecond, suspendAfterMillis);
+        return new Account(id, name, role, newSecretHash, maxQuantity, maxRequestsPerSecond, suspendAfterMillis, firm);
     }
 
     public Account withLimits(long newMaxQuantity, int newMaxRequestsPerSecond) {
-        return new Account(id, name, role, secretHash, newMaxQuantity, newMaxRequestsPerSecond, suspendAfterMillis);
+        return new Account(
+                id, name, role, secretHash, newMaxQuantity, newMaxRequestsPerSecond, suspendAfterMillis, firm);
     }
 
     public Account withSuspendAfterMillis(int newSuspendAfterMillis) {
-        return new Account(id, name, role, secretHash, maxQuantity, maxRequestsPerSecond, newSuspendAfterMillis);
+        return new Account(id, name, role, secretHash, maxQuantity, maxRequestsPerSecond, newSuspendAfterMillis, firm);
+    }
+
+    public Account withFirm(Firm newFirm) {
+        return new Account(id, name, role, secretHash, maxQuantity, maxRequestsPerSecond, suspendAfterMillis, newFirm);
     }
 }

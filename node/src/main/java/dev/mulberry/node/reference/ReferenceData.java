@@ -34,6 +34,7 @@ public final class ReferenceData {
     private long version;
     private NameTable<Instrument> instruments = new NameTable<>(Instrument::id, Instrument::symbol);
     private NameTable<Account> accounts = new NameTable<>(Account::id, Account::name);
+    private Firms firms = Firms.EMPTY;
     private boolean venueHalted;
     private int closeCount;
     private int postingCloseCount;
@@ -56,6 +57,7 @@ public final class ReferenceData {
         version = original.version;
         instruments = original.instruments;
         accounts = original.accounts;
+        firms = original.firms;
         venueHalted = original.venueHalted;
         closeCount = original.closeCount;
         restrictionVersion = original.restrictionVersion;
@@ -120,6 +122,10 @@ public final class ReferenceData {
     /** Returns all accounts, indexed by id. */
     public List<Account> getAccounts() {
         return accounts.getRows();
+    }
+
+    public Firms getFirms() {
+        return firms;
     }
 
     public boolean isVenueHalted() {
@@ -225,6 +231,7 @@ public final class ReferenceData {
     public ReferenceData withAccounts(List<Account> changedAccounts) {
         ReferenceData copy = new ReferenceData(this);
         copy.accounts = accounts.withRows(changedAccounts);
+        copy.firms = firms.withAccounts(copy.getAccounts());
         return copy;
     }
 

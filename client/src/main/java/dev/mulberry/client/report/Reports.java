@@ -1,0 +1,209 @@
+package dev.mulberry.client.report;
+
+import dev.mulberry.client.history.EventToken;
+import dev.mulberry.client.history.HistorySource;
+import dev.mulberry.client.model.Cursor;
+import dev.mulberry.client.model.HistoryDigest;
+import dev.mulberry.client.model.MulberryException;
+import dev.mulberry.client.model.OpenRequestList;
+import dev.mulberry.client.model.ReportFilter;
+import dev.mulberry.client.session.Queries;
+import dev.mulberry.client.session.ReportQueries;
+import dev.mulberry.client.session.ReportQueries.LogRange;
+import dev.mulberry.client.session.ReportQueries.TradePage;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+
+/**
+ * Reads trades and open requests from all shards of a session's site. An operator or viewer gets those of every account, and a
+ * trader or dealer its own. Thread-safe. See docs/reports.md.
+ */
+public final class Reports {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
+
+    /** The {@code throughTimestamp} with which a digest ends at the shard's frontier. */
+    private static final long FRONTIER = 0;
+
+    private final HistorySource source;
+    private final int shardCount;
+
+    /** Applications call {@code Session.getReports} instead. */
+    public Reports(HistorySource source, int shardCount) {
+        this.source = source;
+        this.shardCount = shardCount;
+    }
+
+    /** Lists the live postings and waiting orders of all sites. The list includes the effects of all reports that the session has received. */
+    public CompletableFuture<OpenRequestList> listOpenRequests(ReportFilter filter) {
+        return queryShards(
+                        filter,
+                        shard -> source.sendQuery(ReportQueries.readOpenRequests(shard, filter, /* requestId= */ 0)))
+                .thenApply(lists -> new OpenRequestList(
+                        lists.stream().flatMap(list -> list.requests().stream()).toList(),
+                        lists.stream()
+                                .flatMap(list -> list.unreachableSites().stream())
+                                .distinct()
+                                .sorted()
+                                .toList()));
+    }
+
+    /**
+     * Opens every selected trade of every site up to the present. All are confirmed, and every site gives the same ones for a period
+     * that has ended. That takes a round trip to each site, so this fails with {@code NOT_CAUGHT_UP} if one stays unreachable for {@code timeout}.
+     */
+    public CompletableFuture<TradeReader> readCompleteTrades(TradeSelection selection, Duration timeout) {
+        return probeShards(selection).thenCompose(probes -> {
+            long timestamp = Math.min(
+                    selection.maxTimestamp(),
+                    probes.stream().mapToLong(TradePage::timestamp).max().orElseThrow());
+            CompletableFuture<List<HistoryDigest>> digests = queryShards(selection.filter(), shard -> {
+                CompletableFuture<HistoryDigest> digest = new CompletableFuture<>();
+                AtomicBoolean isExpired = new AtomicBoolean();
+                source.scheduleTask(timeout, () -> isExpired.set(true));
+                pollDigest(shard, Math.max(1, timestamp), isExpired, digest);
+                return digest;
+            });
+            return digests.thenApply(ends -> createStableReader(selection, EventToken.ofBeginning(shardCount), ends));
+        });
+    }
+
+    /** Opens the selected trades that this site has now, without waiting for the others. Its own latest ones may be only accepted. */
+    public CompletableFuture<TradeReader> readLiveTrades(TradeSelection selection) {
+        return probeShards(selection)
+                .thenCompose(probes -> joinAll(probes.stream()
+                                .map(probe -> findLiveEnd(selection, probe))
+                                .toList())
+                        .thenApply(ends -> {
+                            List<Cursor> cursors = new ArrayList<>(
+                                    EventToken.ofBeginning(shardCount).cursors());
+                            int unreachableSiteMask = 0;
+                            for (int index = 0; index < probes.size(); index++) {
+                                TradePage probe = probes.get(index);
+                                cursors.set(
+                                        probe.remainder().shard(),
+                                        ends.get(index)
+                                                .map(HistoryDigest::cursor)
+                                                .orElse(probe.end()));
+                                unreachableSiteMask |= ends.get(index).isPresent() ? 0 : probe.unreachableSiteMask();
+                            }
+                            return new TradeReader(
+                                    source,
+                                    selection,
+                                    EventToken.ofBeginning(shardCount),
+                                    new EventToken(cursors),
+                                    0,
+                                    Protocol.listSites(unreachableSiteMask));
+                        }));
+    }
+
+    /**
+     * Opens the selected trades that are stable now and follow {@code start}. To follow the trades, repeat it with each reader's
+     * end token, at any site: each trade is then delivered once, and those of an instrument in history order.
+     */
+    public CompletableFuture<TradeReader> readStableTrades(TradeSelection selection, EventToken start) {
+        if (start.cursors().size() != shardCount) {
+            throw new IllegalArgumentException(
+                    "the token has " + start.cursors().size() + " shards, but this venue has " + shardCount);
+        }
+        return queryShards(selection.filter(), shard -> findStableEnd(shard, selection.maxTimestamp()))
+                .thenApply(ends -> createStableReader(selection, start, ends));
+    }
+
+    /** Fails with {@code INVALID_ARGUMENT} or {@code NOT_PERMITTED} if a read with {@code filter} would, once it has a trade to examine. */
+    public CompletableFuture<Void> validateFilter(ReportFilter filter) {
+        return probeShard(filter.listShards(shardCount).get(0), filter).thenApply(probe -> null);
+    }
+
+    /** Cancels a posting or order of {@code account}, which gets reports with the request id 0. Only an operator may. */
+    public OperatorCancel cancelForAccount(String account, Instrument instrument, long targetRequestId) {
+        return OperatorCancel.start(source, account, instrument, targetRequestId);
+    }
+
+    private CompletableFuture<List<TradePage>> probeShards(TradeSelection selection) {
+        return queryShards(selection.filter(), shard -> probeShard(shard, selection.filter()));
+    }
+
+    private CompletableFuture<TradePage> probeShard(int shard, ReportFilter filter) {
+        return source.sendQuery(
+                ReportQueries.readTrades(new LogRange(shard, 0, LogPosition.START, LogPosition.START), 0, filter));
+    }
+
+    /** Returns the end of the selection's period if that is stable, so that the read stops there. */
+    private CompletableFuture<Optional<HistoryDigest>> findLiveEnd(TradeSelection selection, TradePage probe) {
+        return selection.maxTimestamp() < probe.timestamp()
+                ? findDigest(probe.remainder().shard(), selection.maxTimestamp())
+                : CompletableFuture.completedFuture(Optional.empty());
+    }
+
+    /** Ends at the frontier or at {@code maxTimestamp}. The second query also makes an idle shard pass that time. */
+    private CompletableFuture<HistoryDigest> findStableEnd(int shard, long maxTimestamp) {
+        return source.sendQuery(Queries.readDigest(shard, FRONTIER))
+                .thenCompose(frontier -> maxTimestamp == Long.MAX_VALUE
+                        ? CompletableFuture.completedFuture(frontier)
+                        : findDigest(shard, maxTimestamp).thenApply(end -> end.orElse(frontier)));
+    }
+
+    private CompletableFuture<Optional<HistoryDigest>> findDigest(int shard, long timestamp) {
+        return source.sendQuery(Queries.readDigest(shard, timestamp))
+                .thenApply(Optional::of)
+                .exceptionallyCompose(failure -> failure.getCause() instanceof MulberryException refusal
+                                && refusal.getReason() == Reason.NOT_CAUGHT_UP
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private void pollDigest(
+            int shard, long timestamp, AtomicBoolean isExpired, CompletableFuture<HistoryDigest> result) {
+        var unused = findDigest(shard, timestamp).whenComplete((digest, failure) -> {
+            if (failure != null) {
+                result.completeExceptionally(failure);
+            } else if (digest.isPresent()) {
+                result.complete(digest.get());
+            } else if (isExpired.get()) {
+                result.completeExceptionally(new MulberryException(
+                        Reason.NOT_CAUGHT_UP,
+                        "shard " + shard + " may lack trades of another site through "
+                                + Instant.EPOCH.plusNanos(timestamp)));
+            } else {
+                source.scheduleTask(POLL_INTERVAL, () -> pollDigest(shard, timestamp, isExpired, result));
+            }
+        });
+    }
+
+    /** A site can be behind the one that issued {@code start}, so the end never precedes it. */
+    private TradeReader createStableReader(TradeSelection selection, EventToken start, List<HistoryDigest> ends) {
+        List<Cursor> cursors = new ArrayList<>(start.cursors());
+        for (HistoryDigest end : ends) {
+            Cursor after = cursors.get(end.shard());
+            cursors.set(
+                    end.shard(),
+                    new Cursor(
+                            Math.max(after.a(), end.cursor().a()),
+                            Math.max(after.b(), end.cursor().b()),
+                            Math.max(after.c(), end.cursor().c())));
+        }
+        long completeThroughTimestamp =
+                ends.stream().mapToLong(HistoryDigest::throughTimestamp).min().orElseThrow();
+        return new TradeReader(source, selection, start, new EventToken(cursors), completeThroughTimestamp, List.of());
+    }
+
+    private <T> CompletableFuture<List<T>> queryShards(
+            ReportFilter filter, Function<Integer, CompletableFuture<T>> query) {
+        return joinAll(filter.listShards(shardCount).stream().map(query).toList());
+    }
+
+    private static <T> CompletableFuture<List<T>> joinAll(List<CompletableFuture<T>> futures) {
+        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+                .thenApply(done -> futures.stream().map(CompletableFuture::join).toList());
+    }
+}

@@ -1,0 +1,2 @@
+/** The list of open requests, and the operator's cancel of one of them. */
+package dev.mulberry.engine.report;

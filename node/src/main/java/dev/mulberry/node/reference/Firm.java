@@ -1,0 +1,31 @@
+package dev.mulberry.node.reference;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.regex.Pattern;
+
+/**
+ * The legal party for which traders and dealers act. The writer site assigns dense ids from 1, so an id is equal at all
+ * sites, never changes, and can index a table. See journal/decisions/trade-reports.md.
+ */
+public record Firm(int id, String name) {
+    /** The firm of an account without one. Such accounts are unrelated to each other. */
+    public static final Firm NONE = new Firm(0, "");
+
+    private static final int MAX_NAME_BYTES = 64;
+    private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}]( ?[\\p{L}\\p{M}\\p{N}\\p{P}+])*");
+
+    /** Returns {@code name}, or throws {@link IllegalArgumentException} if no firm may have it. */
+    public static String requireValidName(String name) {
+        if (name.getBytes(UTF_8).length > MAX_NAME_BYTES || !NAME.matcher(name).matches()) {
+            throw new IllegalArgumentException(
+                    "a firm's name starts with a letter or digit, continues with letters, digits,"
+                            + " punctuation and single spaces, and has at most " + MAX_NAME_BYTES + " bytes in UTF-8");
+        }
+        return name;
+    }
+
+    public boolean isNone() {
+        return id == NONE.id;
+    }
+}
