@@ -79,6 +79,11 @@ public final class LoopTracer implements AutoCloseable {
         totalStageNanos = 0;
     }
 
+    /** For a loop that knows only when it is polled, once per interval. Half of {@code intervalNanos} counts as its sleep. */
+    public void recordPoll(long intervalNanos, long nowNanos) {
+        recordIteration(intervalNanos / 2, Math.min(nowNanos, previousEndNanos + intervalNanos / 2), nowNanos);
+    }
+
     /** The entry's events are among those from {@code firstIndex} to {@code lastIndex} in the shard's local origin log. */
     public void recordEntry(
             int shard, long firstIndex, long lastIndex, long arrivalNanos, long proposalNanos, long appliedNanos) {

@@ -72,7 +72,8 @@ final class LoadObserver {
                     reclaimedRatio.get().orElse(null),
                     clusterUsage.get().orElse(null),
                     generatorUsage.get(),
-                    hostUsage.get().orElse(null));
+                    hostUsage.get().orElse(null),
+                    /* trace= */ null);
         } catch (ExecutionException e) {
             throw new CompletionException(e);
         } finally {

@@ -97,6 +97,7 @@ final class LoadRun {
             sendSetUp(generator, mapping);
             ElectionCounter electionCounter = new ElectionCounter(operator);
             NodeHistograms initialHistograms = target.scrapeHistograms();
+            TraceCollector traceCollector = new TraceCollector(target, generator);
             List<Integer> allCpus = CpuAffinity.getCurrentCpus();
             leaveCpusOfNodes(generator);
             clock = createClock();
@@ -116,6 +117,7 @@ final class LoadRun {
                     .map(electionCounter::countElections)
                     .orElse(null);
             target.releaseCpus(allCpus);
+            observations = observations.withTrace(traceCollector.collectTrace(clock));
             verification = verifyHistory(generator, mapping, clock, elections);
             console.accept("Closing the sessions");
         }

@@ -1,15 +1,7 @@
 package dev.mulberry.testbed.bench;
 
 import dev.mulberry.server.config.ClusterConfiguration;
-import dev.mulberry.server.config.NodeAddresses;
 import dev.mulberry.testbed.record.Observations.DurationSummary;
-import java.io.IOException;
-import java.io.InputStream;
-import java.net.Proxy;
-import java.net.URI;
-import java.net.URISyntaxException;
-import java.net.URLConnection;
-import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -22,7 +14,6 @@ import java.util.stream.Collectors;
 
 /** The duration histograms of a cluster's metrics endpoints, as of one scrape or as the difference of two. */
 final class NodeHistograms {
-    private static final int TIMEOUT_MILLIS = 2000;
     private static final Pattern SAMPLE = Pattern.compile(
             "mulberry_(?<metric>loop_iteration|stage|log_commit)_seconds_(?:bucket|sum)\\{?"
                     + "(?:loop=\"(?<loop>\\w+/(?<role>\\w+)-\\d+)\",?)?(?:stage=\"(?<stage>\\w+)\",?)?(?:le=\"(?<bound>[^\"]+)\")?}? (?<value>\\S+)");
@@ -39,7 +30,8 @@ final class NodeHistograms {
     static NodeHistograms scrapeNodes(ClusterConfiguration cluster) {
         NodeHistograms histograms = new NodeHistograms();
         cluster.nodes().parallelStream()
-                .forEach(node -> histograms.addSamples(node.getName(), fetchMetrics(node.addresses())));
+                .forEach(node -> histograms.addSamples(
+                        node.getName(), MonitoringClient.fetchText(node.addresses(), "/metrics", null)));
         return histograms;
     }
 
@@ -113,22 +105,5 @@ final class NodeHistograms {
                         .findFirst()
                         .orElse(finite.lastEntry())
                         .getKey();
-    }
-
-    private static String fetchMetrics(NodeAddresses addresses) {
-        try {
-            URLConnection connection = new URI(
-                            "http", null, addresses.metricsHost(), addresses.metricsPort(), "/metrics", null, null)
-                    .toURL()
-                    .openConnection(Proxy.NO_PROXY);
-            connection.setConnectTimeout(TIMEOUT_MILLIS);
-            connection.setReadTimeout(TIMEOUT_MILLIS);
-            try (InputStream body = connection.getInputStream()) {
-                return new String(body.readAllBytes(), StandardCharsets.UTF_8);
-            }
-        } catch (IOException | URISyntaxException _) {
-            // A fault has killed or paused the node.
-            return "";
-        }
     }
 }

@@ -1,12 +1,11 @@
 package dev.mulberry.testbed.bench;
 
+import dev.mulberry.server.os.ThreadCounters;
 import dev.mulberry.testbed.cluster.LocalCluster;
 import dev.mulberry.testbed.record.Observations.ClusterUsage;
 import dev.mulberry.testbed.record.Observations.GeneratorUsage;
 import dev.mulberry.testbed.venue.RunClock;
 import java.io.IOException;
-import java.lang.management.GarbageCollectorMXBean;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -61,7 +60,7 @@ final class UsageMeter {
 
     static GeneratorUsage measureGenerator(RunClock clock, long endMillis) throws InterruptedException {
         long processId = ProcessHandle.current().pid();
-        long initialPauseMillis = getGcPauseMillis();
+        long initialPauseMillis = ThreadCounters.getGcPauseMillis();
         clock.sleepUntilMillis(0);
         long initialCpuNanos = getCpuNanos(processId);
         long clockStepTimeMillis = Long.MIN_VALUE;
@@ -73,7 +72,7 @@ final class UsageMeter {
         }
         return new GeneratorUsage(
                 getCpuNanos(processId) - initialCpuNanos,
-                getGcPauseMillis() - initialPauseMillis,
+                ThreadCounters.getGcPauseMillis() - initialPauseMillis,
                 measureClockStepMillis(clock),
                 clockStepTimeMillis);
     }
@@ -113,13 +112,5 @@ final class UsageMeter {
         } catch (IOException e) {
             return 0;
         }
-    }
-
-    private static long getGcPauseMillis() {
-        // ZGC also has beans for its concurrent cycles, which stop no thread.
-        return ManagementFactory.getGarbageCollectorMXBeans().stream()
-                .filter(collector -> !collector.getName().endsWith("Cycles"))
-                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
-                .sum();
     }
 }

@@ -6,23 +6,29 @@ import dev.mulberry.client.model.AccountDefinition;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.session.LeaderRoute;
 import dev.mulberry.client.session.SessionOptions;
+import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.testbed.market.Action;
 import dev.mulberry.testbed.record.RequestTable;
 import dev.mulberry.testbed.record.ResponseLog;
 import dev.mulberry.testbed.record.Schedule;
+import dev.mulberry.testbed.record.Trace;
 import dev.mulberry.testbed.venue.ProgressWait;
 import dev.mulberry.testbed.venue.RunClock;
 import dev.mulberry.testbed.venue.TestAccounts;
 import dev.mulberry.testbed.venue.VenueMapping;
 import java.io.IOException;
+import java.io.Writer;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -178,6 +184,25 @@ public final class LoadGenerator implements AutoCloseable {
                 .toList();
     }
 
+    /** Adds the node that each session is logged on to. The keys are those of {@link Trace#gatewaysByConnection}. */
+    public void addGateways(Map<String, SortedSet<String>> gatewaysByConnection) {
+        for (Connection connection : connections) {
+            int key = connection.key();
+            gatewaysByConnection
+                    .computeIfAbsent(
+                            Trace.formatConnection(Connection.getAccount(key), Connection.getSite(key)),
+                            _ -> new TreeSet<>())
+                    .add(NodeId.formatName(connection.session().getLogon().nodeId()));
+        }
+    }
+
+    /** Writes the stalls of the event loops that ended at or after {@code sinceNanos}. */
+    public void writeTrace(long sinceNanos, Writer output) throws IOException {
+        for (int index = 0; index < loops.size(); index++) {
+            loops.get(index).getTracer().writeEvents(Trace.formatGeneratorLoop(index), sinceNanos, output);
+        }
+    }
+
     /** Returns the recorded responses, which the caller then owns. Call {@link #close} first. */
     public List<ResponseLog> getResponseLogs() {
         return loops.stream().map(LoadLoop::getResponseLog).toList();
@@ -187,6 +212,7 @@ public final class LoadGenerator implements AutoCloseable {
     public void close() {
         loops.forEach(LoadLoop::stopRecording);
         clients.parallelStream().forEach(MulberryClient::close);
+        loops.forEach(loop -> loop.getTracer().close());
         progress.countNewEntries();
     }
 

@@ -7,6 +7,7 @@ import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.server.os.CpuAffinity;
 import dev.mulberry.server.os.Posix;
+import dev.mulberry.server.trace.LoopTracer;
 import dev.mulberry.testbed.record.RequestTable;
 import dev.mulberry.testbed.record.Response;
 import dev.mulberry.testbed.record.ResponseLog;
@@ -48,6 +49,7 @@ final class LoadLoop {
     private final Int2ObjectHashMap<Session[]> sessionsByKey = new Int2ObjectHashMap<>();
 
     private final LoopLog log = new LoopLog();
+    private final LoopTracer tracer = new LoopTracer(0);
     private final Response reusedResponse = new Response();
     private final Set<String> sessionFailures = ConcurrentHashMap.newKeySet();
     private final Request[] preparedRequests = new Request[PREPARED_COUNT];
@@ -77,6 +79,10 @@ final class LoadLoop {
 
     ResponseLog getResponseLog() {
         return log.getResponses();
+    }
+
+    LoopTracer getTracer() {
+        return tracer;
     }
 
     Response getReusedResponse() {
@@ -148,6 +154,7 @@ final class LoadLoop {
     /** Returns false once no request is left. */
     private boolean sendDueRequests(RunClock clock) {
         long nowNanos = clock.getElapsedNanos();
+        tracer.recordPoll(POLL_INTERVAL.toNanos(), clock.openNanos() + nowNanos);
         for (int count = 0; count < MAX_REQUESTS_PER_POLL; count++) {
             if (sentCount == log.getRequestCount() || stopped) {
                 return false;

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param reclaimedRatio null unless the fault schedule cut off a site that held quota
  * @param clusterUsage null for a cluster that the generator did not start
  * @param hostUsage null on a system without {@code /proc}
+ * @param trace null until the load has been drained, and in a record of release 0.6.0 or earlier
  */
 public record Observations(
         List<AppliedFault> faults,
@@ -17,7 +18,12 @@ public record Observations(
         @Nullable Double reclaimedRatio,
         @Nullable ClusterUsage clusterUsage,
         GeneratorUsage generatorUsage,
-        @Nullable HostUsage hostUsage) {
+        @Nullable HostUsage hostUsage,
+        @Nullable Trace trace) {
+
+    public Observations withTrace(Trace newTrace) {
+        return new Observations(faults, hotQuota, reclaimedRatio, clusterUsage, generatorUsage, hostUsage, newTrace);
+    }
 
     /** A fault and the time since the open at which it took effect. */
     public record AppliedFault(long timeMs, String fault, String target, long value) {}

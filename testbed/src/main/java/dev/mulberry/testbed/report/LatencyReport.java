@@ -58,6 +58,12 @@ final class LatencyReport {
                 .orElse(null);
     }
 
+    /** Returns infinity if the site has no sample. */
+    double getMillis(int site, Measure measure, double percentile) {
+        LatencyDistribution distribution = totals.get(site).distributions.get(measure);
+        return distribution == null ? Double.POSITIVE_INFINITY : distribution.getPercentileMillis(percentile);
+    }
+
     void writeBreakdowns(ObjectNode report) {
         writeSites(totals, report.putObject("by_site"));
         report.putArray("by_second").addAll(seconds);

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.testbed.attribution.SlowFillReport;
 import dev.mulberry.testbed.check.Checker;
 import dev.mulberry.testbed.market.Action;
 import dev.mulberry.testbed.record.Observations;
@@ -40,6 +41,7 @@ final class ReportBuilder {
     private final int hotInstrument;
     private final MarketTotals totals;
     private final LatencyReport latencies;
+    private final TailReport tail;
     private final Stall stall;
     private final ObjectNode report = JSON.createObjectNode();
 
@@ -55,7 +57,12 @@ final class ReportBuilder {
         totals = new MarketTotals(
                 record.schedule().requests(), result.outcomes(), result.requestsByShard(), hotInstrument);
         latencies = new LatencyReport(record, result.outcomes());
+        tail = new TailReport(record, result.outcomes(), latencies);
         stall = longestStall.join();
+    }
+
+    SlowFillReport getSlowFills() {
+        return tail.getSlowFills();
     }
 
     ObjectNode buildReport() {
@@ -179,6 +186,7 @@ final class ReportBuilder {
                         durationNanos,
                         totals.getTotal(Total.REQUESTS))
                 .writeFigures(report);
+        tail.writeFigures(report, cluster == null ? Map.of() : cluster.busySharesByLoop());
         report.set("threads", JSON.valueToTree(host == null ? Map.of() : host.threads()));
         report.set("stages", JSON.valueToTree(cluster == null ? Map.of() : cluster.durations()));
         report.set("loop_busy_shares", JSON.valueToTree(cluster == null ? Map.of() : cluster.busySharesByLoop()));

@@ -1,6 +1,7 @@
 package dev.mulberry.testbed.report;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.mulberry.testbed.attribution.SlowFillReport;
 import dev.mulberry.testbed.check.Checker;
 import dev.mulberry.testbed.check.Fill;
 import dev.mulberry.testbed.record.RunRecord;
@@ -21,11 +22,13 @@ public final class RunReport {
     private static final String PAGE_NAME = "report.html";
 
     private final JsonNode json;
+    private final SlowFillReport slowFills;
     private final Schedule schedule;
     private final @Nullable List<Fill> fills;
 
-    private RunReport(JsonNode json, Schedule schedule, @Nullable List<Fill> fills) {
-        this.json = json;
+    private RunReport(ReportBuilder builder, Schedule schedule, @Nullable List<Fill> fills) {
+        json = builder.buildReport();
+        slowFills = builder.getSlowFills();
         this.schedule = schedule;
         this.fills = fills;
     }
@@ -34,15 +37,15 @@ public final class RunReport {
     public static RunReport create(RunRecord record, boolean keepFills) {
         List<Fill> fills = Collections.synchronizedList(new ArrayList<>());
         Checker.Result result = Checker.checkRecord(record, keepFills ? fills::addAll : _ -> {});
-        return new RunReport(
-                new ReportBuilder(record, result).buildReport(), record.schedule(), keepFills ? fills : null);
+        return new RunReport(new ReportBuilder(record, result), record.schedule(), keepFills ? fills : null);
     }
 
-    /** Writes {@code report.json}, {@code report.html} and any {@code fills.csv}. The record must still be open. */
+    /** Writes {@code report.json}, {@code report.html}, {@code slow-fills.csv} and any {@code fills.csv}. The record must still be open. */
     public void writeFiles(Path outputDirectory) throws IOException {
         Files.createDirectories(outputDirectory);
         Files.writeString(outputDirectory.resolve("report.json"), formatJson());
         Files.writeString(outputDirectory.resolve(PAGE_NAME), renderPage());
+        slowFills.writeCsv(outputDirectory.resolve("slow-fills.csv"));
         if (fills != null) {
             FillsFile.writeFills(schedule, fills, outputDirectory.resolve("fills.csv"));
         }

@@ -3,7 +3,9 @@ package dev.mulberry.testbed.report;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Formats the main figures of a report for a terminal. */
 final class SummaryFormatter {
@@ -49,6 +51,7 @@ final class SummaryFormatter {
         report.required("lost_sites").forEach(site -> appendLine("Lost site", site.asText()));
         appendLatency();
         appendUsage();
+        appendTail();
         appendLine("Unanswered", formatCount("unanswered_count"));
         appendLine("Violations", formatCount("violation_count"));
         report.required("violation_examples")
@@ -116,6 +119,60 @@ final class SummaryFormatter {
         appendItems("By role", "user+kernel us (busiest thread): ", roles);
     }
 
+    private void appendTail() {
+        appendLine(
+                "Tail shares",
+                "time in stalls over 1 ms: shard %s, gateway %s; in log writes over 1.5 ms %s; late sends %s"
+                        .formatted(
+                                formatPercent("tail_shares/shard/mean"),
+                                formatPercent("tail_shares/gateway/mean"),
+                                formatPercent("tail_shares/log/mean"),
+                                formatPercent("tail_shares/generator/mean")));
+        List<String> stages = report.requiredAt("/slow_fills/slowest_percent/mean_ms_by_stage").properties().stream()
+                .map(stage -> String.format(
+                        Locale.ROOT, "%s %.2f", stage.getKey(), stage.getValue().asDouble()))
+                .toList();
+        appendItems("Slowest 1%", "mean ms: ", stages);
+        appendItems("Fills over 5 ms", formatCount("slow_fills/over_5_ms/count") + ": ", describeCauses());
+        List<String> delays = Stream.of("costliest_delays/0", "costliest_delays/1", "longest_delays/0")
+                .map(key -> report.at("/slow_fills/" + key))
+                .filter(JsonNode::isObject)
+                .distinct()
+                .map(SummaryFormatter::describeDelay)
+                .toList();
+        appendItems("Worst delays", "", delays);
+        if (report.requiredAt("/slow_fills/trace_complete_from_ms").asDouble() > 0) {
+            appendLine("", "the trace is overwritten before " + formatMillis("slow_fills/trace_complete_from_ms"));
+        }
+    }
+
+    /** Lists the main causes, and always the unattributed share. */
+    private List<String> describeCauses() {
+        JsonNode causes = report.requiredAt("/slow_fills/over_5_ms/causes");
+        Stream<String> mainCauses = causes.propertyStream()
+                .filter(cause -> cause.getValue().required("fill_share").asDouble() > 0)
+                .map(Map.Entry::getKey)
+                .limit(2 * ITEMS_PER_LINE - 1);
+        return Stream.concat(mainCauses, Stream.of("unattributed"))
+                .distinct()
+                .map(cause -> String.format(
+                        Locale.ROOT,
+                        "%s %.1f%%",
+                        cause,
+                        100 * causes.path(cause).path("fill_share").asDouble()))
+                .toList();
+    }
+
+    private static String describeDelay(JsonNode delay) {
+        return String.format(
+                Locale.ROOT,
+                "%s %s %.1f ms at %.3f s",
+                delay.required("thread").asText(),
+                delay.required("state").asText(),
+                delay.required("duration_ms").asDouble(),
+                delay.required("start_ms").asDouble() / 1e3);
+    }
+
     /** Appends {@code items} after {@code heading}, on as many lines as they need. */
     private void appendItems(String label, String heading, List<String> items) {
         for (int start = 0; start < items.size(); start += ITEMS_PER_LINE) {
@@ -160,13 +217,13 @@ final class SummaryFormatter {
     }
 
     private String formatMillis(String key) {
-        return report.required(key).asDouble() == LatencyDistribution.INFINITE_MILLIS
+        return report.requiredAt("/" + key).asDouble() == LatencyDistribution.INFINITE_MILLIS
                 ? "infinite"
                 : formatNumber(key, "%,.2f ms", 1);
     }
 
     private String formatNumber(String key, String pattern, double scale) {
-        JsonNode value = report.required(key);
+        JsonNode value = report.requiredAt("/" + key);
         return value.isNull() ? NOT_MEASURED : String.format(Locale.ROOT, pattern, value.asDouble() * scale);
     }
 }

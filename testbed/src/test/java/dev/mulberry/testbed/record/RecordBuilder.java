@@ -144,6 +144,7 @@ public final class RecordBuilder {
                 null,
                 new ClusterUsage(0, 0, 0, 0, Map.of(), Map.of()),
                 new GeneratorUsage(0, 0, hostClockStepMillis, hostClockStepTimeMillis),
+                null,
                 null);
         return new RunRecord(
                 new RunDescription("scripted", 3, 1, generatorCount, 0, 0, List.of(0)),

@@ -1,0 +1,44 @@
+package dev.mulberry.testbed.attribution;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The sums over a group of slow fills. */
+final class AttributionTotals {
+    private final Map<PathStage, Long> nanosByStage = new EnumMap<>(PathStage.class);
+    private final Map<String, Long> nanosByCause = new TreeMap<>();
+    private final Map<String, Long> fillCountsByCause = new HashMap<>();
+    private long fillCount;
+    private long totalNanos;
+
+    void addFill(FillAttribution attribution) {
+        fillCount++;
+        totalNanos += attribution.getFill().getLatencyNanos();
+        fillCountsByCause.merge(attribution.getCause(), 1L, Long::sum);
+        attribution.getNanosByStage().forEach((stage, nanos) -> nanosByStage.merge(stage, nanos, Long::sum));
+        attribution.getNanosByCause().forEach((cause, nanos) -> nanosByCause.merge(cause, nanos, Long::sum));
+    }
+
+    void writeFigures(ObjectNode node) {
+        node.put("count", fillCount).put("mean_ms", fillCount == 0 ? null : getMeanMillis(totalNanos));
+        ObjectNode stages = node.putObject("mean_ms_by_stage");
+        nanosByStage.forEach((stage, nanos) -> stages.put(stage.getKey(), getMeanMillis(nanos)));
+        ObjectNode causes = node.putObject("causes");
+        nanosByCause.keySet().stream()
+                .sorted((first, second) -> Long.compare(countFills(second), countFills(first)))
+                .forEach(cause -> causes.putObject(cause)
+                        .put("fill_share", (double) countFills(cause) / fillCount)
+                        .put("mean_ms", getMeanMillis(nanosByCause.getOrDefault(cause, 0L))));
+    }
+
+    private long countFills(String cause) {
+        return fillCountsByCause.getOrDefault(cause, 0L);
+    }
+
+    private Double getMeanMillis(long nanos) {
+        return nanos / 1e6 / fillCount;
+    }
+}
