@@ -124,6 +124,12 @@
     <field name="halted" id="3" type="flag"/>
   </sbe:message>
 
+  <!-- While it is active, a halt of the venue admits postings. -->
+  <sbe:message name="PreOpenCommand" id="41" sinceVersion="6">
+    <field name="controlVersion" id="1" type="int64"/>
+    <field name="active" id="2" type="flag"/>
+  </sbe:message>
+
   <!-- States how many closes the operator has ordered, and how many of them cancel all postings. Needs rules version 4. -->
   <sbe:message name="CloseCommand" id="25" sinceVersion="4">
     <field name="closeCount" id="1" type="int32"/>

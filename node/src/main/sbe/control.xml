@@ -28,6 +28,7 @@
       <validValue name="INSTRUMENT_HALT">1</validValue>
       <validValue name="ACCOUNT_DISABLE">2</validValue>
       <validValue name="INSTRUMENT_DELISTING" description="Never removed">3</validValue>
+      <validValue name="PRE_OPEN" sinceVersion="4">10</validValue>
     </enum>
   </types>
 
@@ -115,6 +116,20 @@
     <field name="seenCloseCount" id="3" type="int32" sinceVersion="3" description="How many numbered closes the author had applied"/>
     <field name="withdrawalId" id="4" type="withdrawalId" sinceVersion="4"/>
     <data name="idText" id="5" type="varText" sinceVersion="4" description="The operator's id, for the list of changes"/>
+  </sbe:message>
+
+  <sbe:message name="LoadSchedule" id="17" sinceVersion="4" description="Replaces the schedule, which its id names">
+    <field name="timeNanos" id="1" type="int64"/>
+    <field name="phase" id="2" type="uint8" description="At timeNanos: 0 for closed, 1 for pre-open and 2 for open"/>
+    <field name="closes" id="3" type="uint8" description="Whether it ends a trading day"/>
+    <data name="rows" id="4" type="varBytes" description="The body of schedule.load, or empty for no schedule"/>
+  </sbe:message>
+
+  <sbe:message name="EnterPhase" id="18" sinceVersion="4" description="One site's copy of a scheduled transition">
+    <field name="scheduleId" id="1" type="int64"/>
+    <field name="timeNanos" id="2" type="int64"/>
+    <field name="phase" id="3" type="uint8"/>
+    <field name="cancelPostings" id="4" type="uint8" description="Applies to a close"/>
   </sbe:message>
 
   <!-- Exchange. A (count, digest) pair identifies the set of changes in a prefix of a log, in any order. -->

@@ -3,9 +3,11 @@ package dev.mulberry.cli;
 import dev.mulberry.fix.FixGateway;
 import dev.mulberry.fix.FixSettings;
 import dev.mulberry.fix.order.FieldRules;
+import dev.mulberry.fix.session.DailyReset;
 import dev.mulberry.fix.store.SqliteLibrary;
 import dev.mulberry.server.AsyncLogStream;
 import dev.mulberry.server.config.ClusterConfiguration;
+import dev.mulberry.server.config.ScheduleFile;
 import dev.mulberry.server.deployment.NativeLibraries;
 import dev.mulberry.storage.file.DurableFiles;
 import java.io.IOException;
@@ -14,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Currency;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -66,12 +69,25 @@ final class FixCommand implements Callable<Integer> {
             description = "The ISO 4217 code of the venue's currency. Default: ${DEFAULT-VALUE}.")
     private Currency currency = Currency.getInstance("USD");
 
+    @Option(
+            names = "--daily-reset",
+            paramLabel = "TIME",
+            description = "End every session at this time of day, and start its sequence numbers again at 1.")
+    private @Nullable String dailyResetTime;
+
+    @Option(
+            names = "--time-zone",
+            paramLabel = "ZONE",
+            description = "The time zone of --daily-reset, such as America/New_York. Default: UTC.")
+    private @Nullable String timeZone;
+
     @Override
     public Integer call() throws IOException {
         if (cancelOnDisconnectMillis < 0) {
             throw new IllegalArgumentException(
                     "--cancel-on-disconnect-ms must not be negative: " + cancelOnDisconnectMillis);
         }
+        DailyReset dailyReset = parseDailyReset();
         ClusterConfiguration cluster = site.readCluster();
         NativeLibraries.loadLibraries(DurableFiles.createPrivateDirectory(dataDirectory));
         SqliteLibrary.loadLibrary();
@@ -83,7 +99,8 @@ final class FixCommand implements Callable<Integer> {
                 cluster.getAuthorityCertificateFile(),
                 SiteSelection.getAddresses(cluster, site.getSite()),
                 Duration.ofMillis(cancelOnDisconnectMillis),
-                new FieldRules(priceUnit, currency));
+                new FieldRules(priceUnit, currency),
+                dailyReset);
         AsyncLogStream.wrapStandardError();
         try (FixGateway gateway = FixGateway.start(settings)) {
             System.out.println("Accepting FIX 4.4 over TLS on " + host + ":"
@@ -91,5 +108,18 @@ final class FixCommand implements Callable<Integer> {
             gateway.awaitFailure();
         }
         return ExitCode.SOFTWARE;
+    }
+
+    private DailyReset parseDailyReset() {
+        if (dailyResetTime != null) {
+            return new DailyReset(
+                    ScheduleFile.parseTime(dailyResetTime),
+                    ScheduleFile.parseTimeZone(timeZone == null ? "UTC" : timeZone),
+                    /* enforced= */ true);
+        }
+        if (timeZone != null) {
+            throw new IllegalArgumentException("--time-zone has no effect without --daily-reset");
+        }
+        return DailyReset.ON_REQUEST;
     }
 }

@@ -53,7 +53,9 @@ import picocli.CommandLine.ScopeType;
             ChangesCommand.class,
             VenueCommands.HaltCommand.class,
             VenueCommands.CloseCommand.class,
+            VenueCommands.PreOpenCommand.class,
             VenueCommands.ResumeCommand.class,
+            ScheduleCommand.class,
             VenueCommands.PolicyCommand.class,
             CommandLine.HelpCommand.class,
         })

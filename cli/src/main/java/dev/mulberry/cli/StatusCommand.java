@@ -10,7 +10,9 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -52,7 +54,9 @@ final class StatusCommand extends SessionCommand {
         PrintWriter output = getOutput();
         output.printf(
                 "Venue %s, as seen by %s: %d instruments (%d halted), %d accounts (%d disabled)%s%n",
-                status.venueHalted() ? "HALTED" : "open",
+                status.venueHalted()
+                        ? Objects.requireNonNullElse(status.phase(), "halted").toUpperCase(Locale.ROOT)
+                        : "open",
                 status.reportingNode(),
                 status.instrumentCount(),
                 status.haltedInstrumentCount(),

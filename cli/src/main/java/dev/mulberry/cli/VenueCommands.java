@@ -42,6 +42,14 @@ final class VenueCommands {
         }
     }
 
+    @Command(name = "pre-open", description = "Accept postings and refuse orders, until `resume --all`.")
+    static final class PreOpenCommand extends SiteChangeCommand {
+        @Override
+        CompletableFuture<String> sendChange(Session session) {
+            return new Administration(session).startPreOpen();
+        }
+    }
+
     @Command(name = "close", description = "End the trading day: halt the venue and expire DAY orders at all sites.")
     static final class CloseCommand extends WithdrawalCommand {
         @Option(names = "--cancel-postings", description = "Cancel all postings too.")
@@ -55,7 +63,8 @@ final class VenueCommands {
 
     @Command(
             name = "resume",
-            description = "End a halt of an instrument or the venue. With --all, it also opens after a close.")
+            description =
+                    "End a halt of an instrument or the venue. With --all, it also opens after a close or a pre-open.")
     static final class ResumeCommand extends SiteChangeCommand {
         @Mixin
         private HaltTarget target = new HaltTarget();

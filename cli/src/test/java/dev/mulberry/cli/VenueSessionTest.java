@@ -18,6 +18,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.regex.Pattern;
@@ -89,6 +91,36 @@ class VenueSessionTest {
                 .contains("SOLD_OUT");
         assertThat(runSuccessfully("history TRADED")).containsSubsequence("POSTED", "FILL", "CANCELLED");
         assertThat(runSuccessfully("history digest")).hasLineCount(9);
+    }
+
+    @Test
+    void thePreOpenAndTheScheduleDecideWhatIsAccepted() throws IOException {
+        runSuccessfully("instruments load " + writeFile("scheduled.csv", "symbol\nSCHEDULED"));
+        String post = "post SCHEDULED --side sell --price 1 --quantity 100" + asDealer;
+        String order = "order SCHEDULED --side buy --price 1 --quantity 1" + asTrader;
+        LocalDate today = LocalDate.now(ZoneOffset.UTC);
+        Path schedule = writeFile(
+                "schedule.toml",
+                "time_zone = 'UTC'\nopen = '08:00'\nclose = '17:00'\nholidays = [%s, %s]"
+                        .formatted(today, today.plusDays(1)));
+
+        runSuccessfully("pre-open");
+        assertThat(runSuccessfully(post)).contains("POSTED");
+        assertFails(order, "HALTED");
+        assertThat(runCommand("status").output()).contains("Venue PRE-OPEN");
+        runSuccessfully("resume --all");
+        assertThat(runSuccessfully("schedule load --dry-run " + schedule)).contains("T08:00:00Z");
+        assertThat(runSuccessfully(order)).contains("FILL");
+
+        assertThat(runSuccessfully("schedule load " + schedule)).contains("The scheduled phase is closed until");
+        assertThat(runSuccessfully("schedule show --json")).contains("T17:00:00Z\",\"phase\":\"closed\"");
+        assertFails(post, "HALTED");
+        runSuccessfully("schedule clear");
+        assertFails(order, "HALTED");
+        runSuccessfully("resume --all");
+        assertThat(runSuccessfully(order)).contains("FILL");
+        assertThat(runSuccessfully("changes --subject schedule"))
+                .containsSubsequence("load schedule", "clear schedule");
     }
 
     @Test

@@ -2,12 +2,16 @@ package dev.mulberry.client;
 
 import dev.mulberry.client.model.AccountDefinition;
 import dev.mulberry.client.model.InstrumentDefinition;
+import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.protocol.Prices;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.TradingSchedule;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,6 +149,39 @@ public final class Administration {
 
     public CompletableFuture<String> resumeTrading(String symbol) {
         return session.runOperatorCommand("resume", symbol);
+    }
+
+    /**
+     * Replaces a halt or close of the venue with the pre-open, in which postings are accepted and orders are refused. {@link
+     * #resumeTrading} of the empty symbol ends it. Works at a site that is cut off.
+     */
+    public CompletableFuture<String> startPreOpen() {
+        return runTradingDayCommand("pre-open", List.of());
+    }
+
+    /** Replaces the schedule. The venue enters its current phase at once, except that an operator's restriction stays. */
+    public CompletableFuture<String> loadSchedule(TradingSchedule schedule) {
+        return runTradingDayCommand("schedule.load", schedule.encodeRows());
+    }
+
+    /** Removes the schedule. The venue stays in its current phase. */
+    public CompletableFuture<String> clearSchedule() {
+        return runTradingDayCommand("schedule.clear", List.of());
+    }
+
+    /** A site of release 0.6.0 answers only with the list of its commands. */
+    private CompletableFuture<String> runTradingDayCommand(String command, List<List<String>> rows) {
+        return session.runOperatorCommand(command, rows).exceptionallyCompose(failure -> {
+            Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+            return CompletableFuture.failedFuture(
+                    cause instanceof MulberryException refusal && refusal.getReason() == Reason.UNKNOWN_COMMAND
+                            ? new MulberryException(
+                                    Reason.UNSUPPORTED_VERSION,
+                                    command
+                                            + " needs every node of every site to be upgraded from 0.6.0. Nothing changed;"
+                                            + " finish the upgrade first")
+                            : failure);
+        });
     }
 
     private CompletableFuture<String> loadInBatches(String command, int batchSize, List<List<String>> rows) {

@@ -25,6 +25,7 @@ import dev.mulberry.engine.command.OrderCommandEncoder;
 import dev.mulberry.engine.command.PolicyCommandEncoder;
 import dev.mulberry.engine.command.PolicyKind;
 import dev.mulberry.engine.command.PostCommandEncoder;
+import dev.mulberry.engine.command.PreOpenCommandEncoder;
 import dev.mulberry.engine.command.ProxyJoinVoteCommandEncoder;
 import dev.mulberry.engine.command.RequestOptionsEncoder;
 import dev.mulberry.engine.command.RetireSiteCommandEncoder;
@@ -265,6 +266,14 @@ public final class CommandWriter {
                 .controlVersion(controlVersion)
                 .instrumentId(instrumentId)
                 .halted(encodeFlag(halted))
+                .limit();
+    }
+
+    public int writePreOpen(long controlVersion, boolean active) {
+        return new PreOpenCommandEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .controlVersion(controlVersion)
+                .active(encodeFlag(active))
                 .limit();
     }
 

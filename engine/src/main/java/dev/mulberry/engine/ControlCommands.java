@@ -20,6 +20,7 @@ import dev.mulberry.engine.command.OperatorCutoffCommandDecoder;
 import dev.mulberry.engine.command.OperatorWithdrawalCommandDecoder;
 import dev.mulberry.engine.command.PolicyCommandDecoder;
 import dev.mulberry.engine.command.PolicyKind;
+import dev.mulberry.engine.command.PreOpenCommandDecoder;
 import dev.mulberry.engine.command.ProxyJoinVoteCommandDecoder;
 import dev.mulberry.engine.command.RetireSiteCommandDecoder;
 import dev.mulberry.engine.command.SiteContactCommandDecoder;
@@ -34,6 +35,7 @@ import dev.mulberry.engine.request.RequestScheduler;
 import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.engine.site.Controls;
 import dev.mulberry.engine.site.InstrumentControls;
+import dev.mulberry.engine.site.PreOpen;
 import dev.mulberry.engine.site.UnloggedHalts;
 import dev.mulberry.protocol.Protocol;
 import org.agrona.DirectBuffer;
@@ -76,6 +78,8 @@ final class ControlCommands {
             }
             case HaltCommandDecoder.TEMPLATE_ID ->
                 applyHalt(new HaltCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case PreOpenCommandDecoder.TEMPLATE_ID ->
+                applyPreOpen(new PreOpenCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
             case CloseCommandDecoder.TEMPLATE_ID ->
                 applyClose(new CloseCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
             case DisableAccountCommandDecoder.TEMPLATE_ID ->
@@ -143,6 +147,15 @@ final class ControlCommands {
         }
         if (!halted) {
             scheduler.restartScans();
+        }
+    }
+
+    private void applyPreOpen(PreOpenCommandDecoder command) {
+        if (controls.getRulesVersion() >= PreOpen.FIRST_RULES_VERSION && !isStale(command.controlVersion())) {
+            controls.getPreOpen().setActive(command.active() != 0);
+            if (log.canAppend()) {
+                SiteEvents.logPreOpen(log, controls.getPreOpen());
+            }
         }
     }
 

@@ -24,6 +24,7 @@ import dev.mulberry.engine.command.OperatorWithdrawalCommandDecoder;
 import dev.mulberry.engine.command.OrderCommandDecoder;
 import dev.mulberry.engine.command.PolicyCommandDecoder;
 import dev.mulberry.engine.command.PostCommandDecoder;
+import dev.mulberry.engine.command.PreOpenCommandDecoder;
 import dev.mulberry.engine.command.ProxyJoinVoteCommandDecoder;
 import dev.mulberry.engine.command.RetireSiteCommandDecoder;
 import dev.mulberry.engine.command.SiteContactCommandDecoder;
@@ -319,6 +320,7 @@ final class EntryProcessor {
             case OperatorCancelCommandDecoder.TEMPLATE_ID -> OperatorCancelCommandDecoder.BLOCK_LENGTH;
             case CloseCommandDecoder.TEMPLATE_ID -> CloseCommandDecoder.BLOCK_LENGTH;
             case ImportCommandDecoder.TEMPLATE_ID -> ImportCommandDecoder.BLOCK_LENGTH;
+            case PreOpenCommandDecoder.TEMPLATE_ID -> PreOpenCommandDecoder.BLOCK_LENGTH;
             case HaltCommandDecoder.TEMPLATE_ID -> HaltCommandDecoder.BLOCK_LENGTH;
             case DisableAccountCommandDecoder.TEMPLATE_ID -> DisableAccountCommandDecoder.BLOCK_LENGTH;
             case PolicyCommandDecoder.TEMPLATE_ID -> PolicyCommandDecoder.BLOCK_LENGTH;

@@ -310,6 +310,11 @@ public final class ShardEngine {
         return state.controls().isHalted(instrumentId);
     }
 
+    /** Returns whether the venue's halt admits postings. */
+    public boolean isPreOpen() {
+        return state.controls().getPreOpen().isActive();
+    }
+
     /** Returns the instruments that are halted individually, ascending. */
     public int[] getHaltedInstrumentIds() {
         return state.controls().getHaltedInstrumentIds();

@@ -5,6 +5,7 @@ import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.site.Membership;
+import dev.mulberry.engine.site.PreOpen;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.site.UnloggedHalts;
 
@@ -13,6 +14,7 @@ final class SiteEvents {
     private final ShardState state;
     private final Membership membership;
     private final UnloggedHalts unloggedHalts;
+    private final PreOpen preOpen;
     private final EventLog log;
     private final int localSite;
 
@@ -20,6 +22,7 @@ final class SiteEvents {
         this.state = state;
         membership = state.membership();
         unloggedHalts = state.controls().getUnloggedHalts();
+        preOpen = state.controls().getPreOpen();
         this.log = log;
         localSite = state.getLocalSite();
     }
@@ -29,8 +32,15 @@ final class SiteEvents {
                 .set(EventField.INSTRUMENT_ID, instrumentId));
     }
 
+    static void logPreOpen(EventLog log, PreOpen preOpen) {
+        if (preOpen.isEventDue()) {
+            preOpen.markLogged();
+            log.append(log.beginEvent(preOpen.isActive() ? EventType.PRE_OPEN_STARTED : EventType.PRE_OPEN_ENDED));
+        }
+    }
+
     boolean hasDueEvent() {
-        return hasDuePeerEvent() || !unloggedHalts.isEmpty();
+        return hasDuePeerEvent() || !unloggedHalts.isEmpty() || preOpen.isEventDue();
     }
 
     void logDueEvents() {
@@ -40,6 +50,7 @@ final class SiteEvents {
         if (!unloggedHalts.isEmpty()) {
             logDelayedHalts();
         }
+        logPreOpen(log, preOpen);
     }
 
     /** Halts and resumes alternate, and the last one gave the current state. */

@@ -246,7 +246,10 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
             dropConnection("the first message is not a Logon with a SenderCompID");
             return;
         }
-        LogonRequest request = new LogonRequest(message, context.settings().cancelOnDisconnect());
+        LogonRequest request = new LogonRequest(
+                message,
+                context.settings().cancelOnDisconnect(),
+                context.settings().dailyReset());
         logon = request;
         try {
             request.requireValid(Instant.now());
@@ -362,6 +365,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
         ageSeconds++;
         if (session != null && bridge != null) {
             session.runTimers(/* inputWaiting= */ queues.getInputSteps().getQueuedBytes() > 0);
+            session.checkDailyReset(context.settings().dailyReset());
             if (requestsResumed.isDone() && !shutdown.isDisconnected()) {
                 Objects.requireNonNull(router).orders().runTimers();
                 if (Objects.requireNonNull(disconnectTimer).pollExpiry(System.nanoTime(), session.isGapOpen())) {

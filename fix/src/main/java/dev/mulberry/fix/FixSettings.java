@@ -1,6 +1,7 @@
 package dev.mulberry.fix;
 
 import dev.mulberry.fix.order.FieldRules;
+import dev.mulberry.fix.session.DailyReset;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,4 +25,5 @@ public record FixSettings(
         Path authorityCertificateFile,
         List<InetSocketAddress> siteAddresses,
         Duration cancelOnDisconnect,
-        FieldRules fieldRules) {}
+        FieldRules fieldRules,
+        DailyReset dailyReset) {}

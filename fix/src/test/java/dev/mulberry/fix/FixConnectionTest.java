@@ -8,6 +8,7 @@ import dev.mulberry.fix.loop.MemoryBudget;
 import dev.mulberry.fix.marketdata.SerialQueries;
 import dev.mulberry.fix.message.FixText;
 import dev.mulberry.fix.order.InstrumentChecks;
+import dev.mulberry.fix.session.DailyReset;
 import dev.mulberry.fix.store.Store;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
@@ -46,8 +47,8 @@ class FixConnectionTest {
         channel.freezeTime();
         store = new Store(directory);
         commit = new GroupCommit(store, commitTasks::add);
-        FixSettings settings =
-                new FixSettings(null, null, null, directory, null, List.of(), Duration.ofSeconds(1), null);
+        FixSettings settings = new FixSettings(
+                null, null, null, directory, null, List.of(), Duration.ofSeconds(1), null, DailyReset.ON_REQUEST);
         channel.pipeline()
                 .addLast(new FixConnection(
                         new GatewayContext(

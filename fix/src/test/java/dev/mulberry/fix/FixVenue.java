@@ -13,6 +13,7 @@ import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.session.SessionOptions;
 import dev.mulberry.fix.order.FieldRules;
+import dev.mulberry.fix.session.DailyReset;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Prices;
@@ -54,6 +55,8 @@ final class FixVenue implements AutoCloseable {
     private final SSLContext sslContext = SSLContext.getInstance("TLS");
     private final FixGateway[] gateways = new FixGateway[3];
     private int nameCount;
+
+    private DailyReset dailyReset = DailyReset.ON_REQUEST;
 
     FixVenue(Path directory, UnaryOperator<LocalClusterOptions.Builder> shape) throws Exception {
         this.directory = directory;
@@ -220,6 +223,11 @@ final class FixVenue implements AutoCloseable {
         return socket;
     }
 
+    /** Applies to the gateways that start later. */
+    void setDailyReset(DailyReset newDailyReset) {
+        dailyReset = newDailyReset;
+    }
+
     /** Stops a gateway without committing or logging out, and starts it again on its data, connected to {@code site}. */
     void crashAndRestartGateway(int gateway, int site) throws IOException {
         gateways[gateway].close();
@@ -241,7 +249,8 @@ final class FixVenue implements AutoCloseable {
                 configuration.getAuthorityCertificateFile(),
                 configuration.getClientAddresses(site),
                 cancelOnDisconnect,
-                new FieldRules(FieldRules.PriceUnit.PERCENT_OF_PAR, Currency.getInstance("USD"))));
+                new FieldRules(FieldRules.PriceUnit.PERCENT_OF_PAR, Currency.getInstance("USD")),
+                dailyReset));
     }
 
     void retireSite(String site) throws Exception {

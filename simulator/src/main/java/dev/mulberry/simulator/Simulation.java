@@ -17,6 +17,7 @@ import dev.mulberry.simulator.check.ConvergenceChecker;
 import dev.mulberry.simulator.check.HaltChecker;
 import dev.mulberry.simulator.check.OperatorCommands;
 import dev.mulberry.simulator.check.TrackedRequest;
+import dev.mulberry.simulator.check.TradingDayChecker;
 import dev.mulberry.simulator.check.VerifiedMajorityChecker;
 import dev.mulberry.simulator.runtime.Cluster;
 import dev.mulberry.simulator.runtime.ClusterSettings;
@@ -277,6 +278,9 @@ public final class Simulation {
                 .filter(client -> !getLiveSiteNames().contains(client.getSiteName()))
                 .forEach(client -> client.moveToSite(getLiveSiteNames().getFirst(), MovePolicy.ACCEPT_OLDER_STATE));
         operatorsBySite.values().forEach(operator -> runUntil("the operator's commands succeed", operator::isIdle));
+        if (getOperatorCommands().hasScheduleLoad()) {
+            runUntilNone(() -> TradingDayChecker.findUnopenedNode(getLiveNodes(), scheduler.getWallNanos()));
+        }
         new FinalVerification(this, new ConvergenceChecker(checkers, cluster.getSettings(), getLiveNodes()))
                 .verifyCluster();
     }

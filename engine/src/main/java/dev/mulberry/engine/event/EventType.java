@@ -209,6 +209,10 @@ public enum EventType {
     TRADING_HALTED(30, INSTRUMENT_ID),
     /** The origin ended a halt. */
     TRADING_RESUMED(31, INSTRUMENT_ID),
+    /** The origin accepts postings during its halt of the venue. */
+    PRE_OPEN_STARTED(80),
+    /** The origin has opened, or refuses postings again. */
+    PRE_OPEN_ENDED(81),
     /** Stands for the SITE_JOINED event of the third site, which was lost without one. Its reserve goes into doubt. */
     PROXY_JOIN_VOTE(32, SITE, INCARNATION);
 

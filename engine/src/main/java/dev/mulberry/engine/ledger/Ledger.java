@@ -102,6 +102,8 @@ final class Ledger {
                     QUOTA_REQUESTED,
                     FRONTIER_MARKER,
                     OPERATOR_CANCEL,
+                    PRE_OPEN_STARTED,
+                    PRE_OPEN_ENDED,
                     TRADING_HALTED,
                     TRADING_RESUMED -> {}
         }

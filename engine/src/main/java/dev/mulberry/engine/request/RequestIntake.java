@@ -432,7 +432,7 @@ public final class RequestIntake {
                 != 0) {
             request.reject(log, Reason.TARGET_CLOSED);
         } else {
-            Reason reason = rules.checkTerms(request);
+            Reason reason = rules.checkTerms(request, /* isPosting= */ templateId != OrderCommandDecoder.TEMPLATE_ID);
             if (reason != Reason.NONE) {
                 request.reject(log, reason);
             } else if (templateId == OrderCommandDecoder.TEMPLATE_ID) {

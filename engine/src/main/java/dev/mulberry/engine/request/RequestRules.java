@@ -25,7 +25,7 @@ final class RequestRules {
     }
 
     /** Checks a posting or an order. */
-    Reason checkTerms(Request request) {
+    Reason checkTerms(Request request, boolean isPosting) {
         if (state.controls().isDisabled(request.accountId)) {
             return Reason.ACCOUNT_DISABLED;
         }
@@ -43,7 +43,13 @@ final class RequestRules {
         if (request.quantity > EngineSettings.MAX_QUANTITY) {
             return Reason.QUANTITY_LIMIT;
         }
-        return state.controls().isHalted(request.instrumentId) ? Reason.HALTED : Reason.NONE;
+        return !state.controls().isHalted(request.instrumentId) || (isPosting && isInPreOpen(request.instrumentId))
+                ? Reason.NONE
+                : Reason.HALTED;
+    }
+
+    private boolean isInPreOpen(int instrumentId) {
+        return state.controls().getPreOpen().isActive() && !state.controls().hasOwnHalt(instrumentId);
     }
 
     /** An amend is allowed during a halt, so that a dealer can correct its prices before trading resumes. */

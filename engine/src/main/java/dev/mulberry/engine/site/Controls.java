@@ -19,6 +19,7 @@ public final class Controls {
     private int venueHalted;
     private final IntMap haltedInstruments;
     private final UnloggedHalts unloggedHalts;
+    private final PreOpen preOpen;
     private final InstrumentControls instruments;
     private final IntMap disabledAccounts;
     private final IntMap disconnectTimeoutsMillis;
@@ -33,6 +34,7 @@ public final class Controls {
         store.addScalar("controls.venueHalted", () -> venueHalted, value -> venueHalted = (int) value);
         haltedInstruments = new IntMap(store, "controls.haltedInstruments");
         unloggedHalts = new UnloggedHalts(store);
+        preOpen = new PreOpen(store);
         instruments = new InstrumentControls(store);
         disabledAccounts = new IntMap(store, "controls.disabledAccounts");
         disconnectTimeoutsMillis = new IntMap(store, "controls.disconnectTimeoutsMillis");
@@ -89,6 +91,10 @@ public final class Controls {
     /** Returns how many halts have ended under the rules that review a book before its first order after a resume. */
     public int getResumeCount() {
         return resumeCount;
+    }
+
+    public PreOpen getPreOpen() {
+        return preOpen;
     }
 
     public UnloggedHalts getUnloggedHalts() {

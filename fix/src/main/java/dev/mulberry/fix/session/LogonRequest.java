@@ -7,6 +7,7 @@ import dev.mulberry.fix.message.Violation;
 import dev.mulberry.protocol.Reason;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quickfix.field.EncryptMethod;
 import quickfix.field.HeartBtInt;
@@ -31,9 +32,15 @@ public final class LogonRequest {
     private final InboundMessage message;
     private final SessionId sessionId;
     private final Duration cancelOnDisconnect;
+    private final DailyReset dailyReset;
     private @Nullable String sequenceError;
 
     public LogonRequest(InboundMessage message, Duration gatewayCancelOnDisconnect) {
+        this(message, gatewayCancelOnDisconnect, DailyReset.ON_REQUEST);
+    }
+
+    public LogonRequest(InboundMessage message, Duration gatewayCancelOnDisconnect, DailyReset dailyReset) {
+        this.dailyReset = dailyReset;
         this.message = message;
         this.sessionId = SessionId.of(message);
         this.cancelOnDisconnect = sessionId.dropCopy() ? Duration.ZERO : gatewayCancelOnDisconnect;
@@ -93,7 +100,7 @@ public final class LogonRequest {
      */
     public @Nullable String findSequenceError(MessageStore messages) {
         int expectedSequence = messages.getNextInboundSequence();
-        if (!resetsSequences() && message.getSequence() < expectedSequence) {
+        if (!startsNewSequences(messages) && message.getSequence() < expectedSequence) {
             sequenceError = HeaderRules.describeLowSequence(expectedSequence, message.getSequence());
         }
         return sequenceError;
@@ -101,7 +108,8 @@ public final class LogonRequest {
 
     /** Returns whether the client has sent nothing since the state in {@code messages}. */
     public boolean continuesExactly(MessageStore messages) {
-        return messages.isNewSession() || (!resetsSequences() && getSequence() == messages.getNextInboundSequence());
+        return messages.isNewSession()
+                || (!startsNewSequences(messages) && getSequence() == messages.getNextInboundSequence());
     }
 
     /** Formats a refusal outside the session, so that it uses up no sequence number. See {@link RefusedLogons}. */
@@ -121,6 +129,17 @@ public final class LogonRequest {
 
     int getHeartbeatSeconds() {
         return message.getUnsignedInt(HeartBtInt.FIELD);
+    }
+
+    /** Returns whether the numbers in {@code messages} end here, by ResetSeqNumFlag or by the {@link DailyReset}. */
+    boolean startsNewSequences(MessageStore messages) {
+        return resetsSequences()
+                || (!messages.isNewSession()
+                        && dailyReset.resetsAtLogon(messages.getStartTime(), getSendingTime(), getSequence()));
+    }
+
+    Instant getSendingTime() {
+        return Objects.requireNonNullElse(message.getSendingTime(), Instant.EPOCH);
     }
 
     boolean resetsSequences() {

@@ -7,6 +7,7 @@ import dev.mulberry.fix.store.RowKey;
 import dev.mulberry.fix.store.SessionProperties;
 import dev.mulberry.fix.store.Statement;
 import dev.mulberry.fix.store.Store;
+import java.time.Instant;
 import java.util.List;
 
 /**
@@ -17,6 +18,7 @@ public final class MessageStore {
     private static final String NEXT_SENDER = "next_sender_sequence";
     private static final String NEXT_TARGET = "next_target_sequence";
     private static final String RESET_COUNT = "reset_count";
+    private static final String START_MILLIS = "sequence_start_millis";
 
     private record Row(long key, String text) {}
 
@@ -35,6 +37,15 @@ public final class MessageStore {
     /** Returns whether no Logon has ever been accepted. */
     public boolean isNewSession() {
         return properties.readText(NEXT_SENDER).isEmpty();
+    }
+
+    /** Returns the SendingTime of the Logon that began the current numbers, or the epoch if none is stored. */
+    public Instant getStartTime() {
+        return Instant.ofEpochMilli(properties.readNumber(START_MILLIS, 0));
+    }
+
+    void setStartTime(Instant time) {
+        properties.writeNumber(START_MILLIS, time.toEpochMilli());
     }
 
     public RefusedLogons getRefusedLogons() {

@@ -123,11 +123,15 @@ public final class SessionLayer {
 
     /** Answers a Logon that has passed all checks of {@link LogonRequest}. */
     public void acceptLogon(LogonRequest logon) {
-        logEvent("logged on with MsgSeqNum " + logon.getSequence() + (logon.resetsSequences() ? " and a reset" : ""));
+        boolean resets = logon.startsNewSequences(messages);
+        logEvent("logged on with MsgSeqNum " + logon.getSequence() + (resets ? " and a reset" : ""));
         List<InboundGap.QueuedMessage> queuedCancels = gap.takeCancels();
-        if (logon.resetsSequences()) {
+        if (resets) {
             messages.resetSequences();
             gap.clear();
+        }
+        if (resets || messages.getStartTime().equals(Instant.EPOCH)) {
+            messages.setStartTime(logon.getSendingTime());
         }
         gap.recordLogon(logon.getMessage());
         heartbeatSeconds = logon.getHeartbeatSeconds();
@@ -203,6 +207,14 @@ public final class SessionLayer {
         }
         if (heartbeatSeconds > 0) {
             runHeartbeatTimers();
+        }
+    }
+
+    /** Logs out once the day of the current sequence numbers has ended. */
+    public void checkDailyReset(DailyReset dailyReset) {
+        if (!logoutSent && dailyReset.endsSession(messages.getStartTime(), clock.instant())) {
+            logOut("the daily reset at " + dailyReset.time() + " " + dailyReset.timeZone()
+                    + " has passed; log on again with MsgSeqNum 1");
         }
     }
 

@@ -5,6 +5,8 @@ import dev.mulberry.node.control.codec.CloseVenueDecoder;
 import dev.mulberry.node.control.codec.CompleteCommandDecoder;
 import dev.mulberry.node.control.codec.DefineAccountsDecoder;
 import dev.mulberry.node.control.codec.DefineInstrumentRulesDecoder;
+import dev.mulberry.node.control.codec.EnterPhaseDecoder;
+import dev.mulberry.node.control.codec.LoadScheduleDecoder;
 import dev.mulberry.node.control.codec.MessageHeaderDecoder;
 import dev.mulberry.node.control.codec.PutSettingDecoder;
 import dev.mulberry.node.control.codec.RestrictionKind;
@@ -51,6 +53,7 @@ final class Change {
                 yield PolicyKeys.isReadable(setting.key(), setting.value());
             }
             case CloseVenueDecoder.TEMPLATE_ID -> true;
+            case LoadScheduleDecoder.TEMPLATE_ID, EnterPhaseDecoder.TEMPLATE_ID -> ScheduleChanges.isReadable(this);
             default -> message.getTemplateId() <= CompleteCommandDecoder.TEMPLATE_ID;
         };
     }

@@ -7,6 +7,8 @@ import dev.mulberry.node.control.codec.CompleteCommandDecoder;
 import dev.mulberry.node.control.codec.DefineAccountsDecoder;
 import dev.mulberry.node.control.codec.DefineInstrumentRulesDecoder;
 import dev.mulberry.node.control.codec.DefineInstrumentsDecoder;
+import dev.mulberry.node.control.codec.EnterPhaseDecoder;
+import dev.mulberry.node.control.codec.LoadScheduleDecoder;
 import dev.mulberry.node.control.codec.PublishDefinitionsDecoder;
 import dev.mulberry.node.control.codec.PutSettingDecoder;
 import dev.mulberry.node.control.codec.RemoveRestrictionDecoder;
@@ -80,6 +82,10 @@ final class ChangeDescriber {
                         "incarnation " + order.incarnation());
             }
             case CloseVenueDecoder.TEMPLATE_ID -> describeClose(change, message.decode(new CloseVenueDecoder()));
+            case LoadScheduleDecoder.TEMPLATE_ID, EnterPhaseDecoder.TEMPLATE_ID -> {
+                ScheduleChanges.Step step = ScheduleChanges.decodeStep(change);
+                addRow(change, step.describeAction(), "schedule", step.describeDetail());
+            }
             case CompleteCommandDecoder.TEMPLATE_ID -> {}
             default -> addRow(change, "change of kind " + message.getTemplateId(), "", "");
         }
@@ -142,6 +148,7 @@ final class ChangeDescriber {
         int subjectId = restriction.subjectId();
         switch (restriction.kind()) {
             case VENUE_HALT -> addRow(change, added ? "halt venue" : "resume venue", "", "");
+            case PRE_OPEN -> addRow(change, added ? "pre-open" : "end pre-open", "", "");
             case INSTRUMENT_HALT -> addRow(change, added ? "halt" : "resume", getSymbol(subjectId), "");
             case INSTRUMENT_DELISTING -> addRow(change, "delist", getSymbol(subjectId), "");
             case ACCOUNT_DISABLE -> addRow(change, added ? "disable" : "enable", getAccountName(subjectId), detail);

@@ -245,7 +245,7 @@ public final class ChangeSet {
                 .withdrawalId(WithdrawalIds.NONE);
     }
 
-    private <T extends MessageEncoderFlyweight> T beginChange(T encoder) {
+    <T extends MessageEncoderFlyweight> T beginChange(T encoder) {
         return beginChange(encoder, random.nextLong());
     }
 
@@ -254,7 +254,7 @@ public final class ChangeSet {
         return ControlSender.beginMessage(encoder, buffer, Change.MESSAGE_OFFSET);
     }
 
-    private void endChange(MessageEncoderFlyweight encoder) {
+    void endChange(MessageEncoderFlyweight encoder) {
         byte[] bytes = Arrays.copyOf(
                 buffer.byteArray(), encoder.offset() + encoder.encodedLength() + Attribution.ENCODED_BYTES);
         attribution = attribution.withNextSequence();

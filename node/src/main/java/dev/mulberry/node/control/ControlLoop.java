@@ -100,6 +100,8 @@ public final class ControlLoop implements Loop {
         AccountCommands.registerCommands(this, node);
         InstrumentCommands.registerCommands(this, node);
         VenueCommands.registerCommands(this, node);
+        TradingDayCommands.registerCommands(this, node);
+        addService(new ScheduleRunner(node, loop, group, state, writer));
         RetirementCoordinator retirements =
                 new RetirementCoordinator(node, loop, this, state, exchange, writer, status);
         retirements.registerCommands(server);

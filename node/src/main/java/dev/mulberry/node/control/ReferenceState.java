@@ -9,7 +9,9 @@ import dev.mulberry.node.control.codec.CompleteInstallationDecoder;
 import dev.mulberry.node.control.codec.DefineAccountsDecoder;
 import dev.mulberry.node.control.codec.DefineInstrumentRulesDecoder;
 import dev.mulberry.node.control.codec.DefineInstrumentsDecoder;
+import dev.mulberry.node.control.codec.EnterPhaseDecoder;
 import dev.mulberry.node.control.codec.FoundSiteDecoder;
+import dev.mulberry.node.control.codec.LoadScheduleDecoder;
 import dev.mulberry.node.control.codec.PublishDefinitionsDecoder;
 import dev.mulberry.node.control.codec.PutSettingDecoder;
 import dev.mulberry.node.control.codec.RemoveRestrictionDecoder;
@@ -46,6 +48,7 @@ import org.agrona.collections.LongHashSet;
  *   <li>A resume or enable removes only the restrictions that its author had seen, so a concurrent halt or disable wins.
  *   <li>A close or disable has an id, so one that was given on both sides of a partition counts once. Before rules
  *       version 6 it has a number, and which of the ended ones are due depends on the order: {@link RestrictionNumbers}.
+ *   <li>The latest transition of the current schedule gives its phase.
  *   <li>A site's state only advances.
  * </ul>
  *
@@ -70,6 +73,7 @@ final class ReferenceState {
     private ReferenceData data;
     private boolean installationComplete;
     private boolean blocked;
+    private boolean hasTradingDayChange;
 
     ReferenceState(ReferenceData initialData) {
         this.data = initialData;
@@ -110,9 +114,9 @@ final class ReferenceState {
         return blocked;
     }
 
-    /** Returns the rules version that a close or disable with an id proves every active site to apply, or 0. */
+    /** Returns the rules version that the applied changes prove every active site to apply, or 0. */
     int getMinRulesVersion() {
-        return withdrawalIds.isEmpty() ? 0 : OperatorWithdrawals.FIRST_RULES_VERSION;
+        return withdrawalIds.isEmpty() && !hasTradingDayChange ? 0 : OperatorWithdrawals.FIRST_RULES_VERSION;
     }
 
     boolean isActive(int site, long installationId) {
@@ -173,6 +177,7 @@ final class ReferenceState {
                 removeRestriction(
                         change, message.decode(new RemoveRestrictionDecoder()).addChangeId());
             case CloseVenueDecoder.TEMPLATE_ID -> closeVenue(change, message.decode(new CloseVenueDecoder()));
+            case LoadScheduleDecoder.TEMPLATE_ID, EnterPhaseDecoder.TEMPLATE_ID -> applyScheduleStep(change);
             case PutSettingDecoder.TEMPLATE_ID -> {
                 PutSettingDecoder setting = message.decode(new PutSettingDecoder());
                 data = data.withSetting(setting.key(), setting.value());
@@ -195,6 +200,7 @@ final class ReferenceState {
         restrictionsByChangeId.put(change.getId(), restriction);
         withdrawalIds.onRestrictionAdded(change.getId(), added.withdrawalId());
         setRestricted(restriction, true);
+        hasTradingDayChange |= restriction.kind() == RestrictionKind.PRE_OPEN;
         if (restriction.kind() == RestrictionKind.VENUE_HALT) {
             closes.onVenueHalted(change.getAttribution().site(), change.getId());
         } else if (restriction.kind() == RestrictionKind.ACCOUNT_DISABLE) {
@@ -243,6 +249,19 @@ final class ReferenceState {
         advanceRestrictionVersion(change);
     }
 
+    /** An open holds back no import: that would delay confirmations at the day's peak, and nothing depends on its order. */
+    private void applyScheduleStep(Change change) {
+        ScheduleChanges.Step step = ScheduleChanges.decodeStep(change);
+        hasTradingDayChange = true;
+        data = data.withScheduleState(step.applyTo(data.getScheduleState()));
+        if (step.closes()) {
+            addCutoff(change, Withdrawals.ALL_ACCOUNTS, step.cancelPostings(), step.computeWithdrawalId());
+        }
+        if (step.closes() || step.isLoad()) {
+            advanceRestrictionVersion(change);
+        }
+    }
+
     private void advanceRestrictionVersion(Change change) {
         Attribution attribution = change.getAttribution();
         data = data.withRestrictionChange(attribution.site(), attribution.sequence());
@@ -277,6 +296,7 @@ final class ReferenceState {
     private void setRestricted(Restriction restriction, boolean restricted) {
         data = switch (restriction.kind()) {
             case VENUE_HALT -> data.withVenueHalted(restricted);
+            case PRE_OPEN -> data.withPreOpen(restricted);
             case INSTRUMENT_HALT -> data.withInstrumentHalted(restriction.subjectId(), restricted);
             case INSTRUMENT_DELISTING -> data.withInstrumentDelisted(restriction.subjectId());
             case ACCOUNT_DISABLE -> data.withAccountDisabled(restriction.subjectId(), restricted);

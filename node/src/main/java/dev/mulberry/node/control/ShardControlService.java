@@ -9,6 +9,7 @@ import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.node.shard.ShardService;
 import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.TradingPhase;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -18,7 +19,7 @@ import java.util.stream.IntStream;
 /**
  * On a shard's leader, proposes the difference between the node's reference data and the engine's closes, halts, disabled accounts
  * and policy. Each command carries the data's version, so a leader whose node is behind cannot undo a newer one.
- * The venue is also halted while the node's {@link ControlLease} is expired.
+ * The venue is also halted while the node's {@link ControlLease} is expired, or its {@link CloseDeadline} has passed.
  */
 final class ShardControlService implements ShardService {
     /** Covers a dropped notice from the control loop. */
@@ -26,6 +27,7 @@ final class ShardControlService implements ShardService {
 
     private final Shard shard;
     private final ControlLease lease;
+    private final CloseDeadline closeDeadline;
     private final LongConsumer appliedVersionConsumer;
     private final CommandWriter commands = new CommandWriter();
     private long proposedVersion;
@@ -33,8 +35,10 @@ final class ShardControlService implements ShardService {
     private int proposedPostingCloseCount;
     private long proposedInstrumentsVersion;
 
-    /** Whether the venue is halted once this leader's proposals have been applied. */
+    /** The shard's state once this leader's proposals have been applied. */
     private boolean proposedVenueHalt;
+
+    private boolean proposedPreOpen;
 
     /** Set for a leader whose node has started without reference data, and so may lack a change that is in force. */
     private boolean awaitingControlState;
@@ -42,6 +46,7 @@ final class ShardControlService implements ShardService {
     ShardControlService(Shard shard, ControlLease lease, LongConsumer appliedVersionConsumer) {
         this.shard = shard;
         this.lease = lease;
+        this.closeDeadline = new CloseDeadline(shard.getNodeContext().getClockGuard());
         this.appliedVersionConsumer = appliedVersionConsumer;
     }
 
@@ -59,6 +64,7 @@ final class ShardControlService implements ShardService {
     @Override
     public void onLeadershipGained() {
         proposedVenueHalt = shard.getEngine().isHalted(Protocol.ALL_INSTRUMENTS);
+        proposedPreOpen = shard.getEngine().isPreOpen();
         setAwaitingControlState(!shard.getNodeContext().getReferenceData().isLoaded());
         poll(shard.getLoopContext().getTimeSource().getMonotonicNanos());
     }
@@ -80,7 +86,8 @@ final class ShardControlService implements ShardService {
         // Read before the data, which is published before the renewal.
         boolean isLeaseExpired = lease.isExpired(nowNanos);
         ReferenceData data = shard.getNodeContext().getReferenceData();
-        boolean isVenueHalted = isLeaseExpired || data.isVenueHalted();
+        boolean mustStop = closeDeadline.hasPassed(data.getScheduleState(), nowNanos) || isLeaseExpired;
+        TradingPhase phase = mustStop ? TradingPhase.CLOSED : data.getPhase();
         long appliedVersion = shard.getEngine().getControlVersion();
         appliedVersionConsumer.accept(appliedVersion);
         // The difference is taken against applied state, so the previous one must have been applied.
@@ -90,7 +97,7 @@ final class ShardControlService implements ShardService {
             proposeInstruments(data, shard.getEngine());
             proposeDisables(data, shard.getEngine());
             proposeCutoffs(data, shard.getEngine());
-            proposeVenueHalt(data.getVersion(), isVenueHalted);
+            proposePhase(data.getVersion(), phase);
             proposeDifference(data, shard.getEngine());
         } else if (data.getVersion() <= appliedVersion) {
             proposeInstruments(data, shard.getEngine());
@@ -98,14 +105,14 @@ final class ShardControlService implements ShardService {
         }
         // A shard without a control version has accepted nothing. Data of another version cannot end a halt.
         long shardVersion = Math.max(appliedVersion, proposedVersion);
-        if (shardVersion > 0 && (isLeaseExpired || data.getVersion() == shardVersion)) {
-            proposeVenueHalt(shardVersion, isVenueHalted);
+        if (shardVersion > 0 && (mustStop || data.getVersion() == shardVersion)) {
+            proposePhase(shardVersion, phase);
         }
         if (awaitingControlState && hasControlState(data, isLeaseExpired)) {
             setAwaitingControlState(false);
         }
         // A common grid lets all shards of a loop share one wake-up.
-        return Loop.computeNextTick(nowNanos, CHECK_INTERVAL_NANOS);
+        return Math.min(Loop.computeNextTick(nowNanos, CHECK_INTERVAL_NANOS), closeDeadline.getNextCheckNanos());
     }
 
     /** Returns whether the engine has applied the node's reference data or, without any, the halt of an expired lease. */
@@ -113,7 +120,7 @@ final class ShardControlService implements ShardService {
         ShardEngine engine = shard.getEngine();
         return data.isLoaded()
                 ? engine.getControlVersion() >= data.getVersion()
-                : isLeaseExpired && engine.isHalted(Protocol.ALL_INSTRUMENTS);
+                : isLeaseExpired && engine.isHalted(Protocol.ALL_INSTRUMENTS) && !engine.isPreOpen();
     }
 
     private void setAwaitingControlState(boolean awaiting) {
@@ -194,7 +201,12 @@ final class ShardControlService implements ShardService {
         }
     }
 
-    private void proposeVenueHalt(long version, boolean halted) {
+    private void proposePhase(long version, TradingPhase phase) {
+        if ((phase == TradingPhase.PRE_OPEN) != proposedPreOpen) {
+            proposedPreOpen = !proposedPreOpen;
+            proposeCommand(commands.writePreOpen(version, proposedPreOpen));
+        }
+        boolean halted = phase != TradingPhase.OPEN;
         if (halted != proposedVenueHalt) {
             proposedVenueHalt = halted;
             proposeCommand(commands.writeHalt(version, Protocol.ALL_INSTRUMENTS, halted));

@@ -10,6 +10,7 @@ import dev.mulberry.node.replica.ReplicaStatus;
 import dev.mulberry.node.replica.ReplicaStatusTable;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.protocol.TradingPhase;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -112,6 +113,9 @@ final class StatusCommands {
                 data.getInstruments().size(),
                 data.getAccounts().size(),
                 data.isVenueHalted(),
+                data.getOperatorPhase() == TradingPhase.CLOSED
+                        ? "halted"
+                        : data.getPhase().formatName(),
                 data.getHaltedInstrumentIds().count(),
                 data.getDisabledAccountIds().count(),
                 settings,

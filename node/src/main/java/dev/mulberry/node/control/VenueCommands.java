@@ -11,6 +11,7 @@ import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.TradingPhase;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -49,15 +50,19 @@ final class VenueCommands {
         }
         Optional<String> id = changes.closeVenue(!option.isEmpty(), arguments.getText(1), node.getSiteRulesVersion());
         return "closed the venue: trading is halted, DAY orders expire and postings "
-                + (option.isEmpty() ? "stay" : "are cancelled") + WithdrawalIds.describeId(id);
+                + (option.isEmpty() ? "stay" : "are cancelled") + WithdrawalIds.describeId(id)
+                + TradingDayCommands.describeSchedule(
+                        TradingPhase.CLOSED, changes.getData().getScheduleState());
     }
 
     private static String resumeTrading(String symbol, ChangeSet changes) {
         ReferenceData data = changes.getData();
         changes.removeRestriction(parseHalt(symbol, data));
         if (symbol.isEmpty()) {
+            changes.removeRestriction(TradingDayCommands.PRE_OPEN);
             return "resumed the venue; " + data.getHaltedInstrumentIds().count()
-                    + " instruments are halted individually";
+                    + " instruments are halted individually"
+                    + TradingDayCommands.describeSchedule(TradingPhase.OPEN, data.getScheduleState());
         }
         return "resumed " + symbol + (data.isVenueHalted() ? ", but the whole venue is still halted" : "");
     }

@@ -18,7 +18,7 @@ final class OperatorRequests {
 
     /** The commands that change nothing. A command that is not listed is closed to viewers. */
     private static final List<String> VIEWER_COMMANDS =
-            List.of("status", "node.status", "node.placement", "accounts.list", "changes.list");
+            List.of("status", "node.status", "node.placement", "accounts.list", "changes.list", "schedule.show");
 
     private final Session session;
     private final OperatorRelay relay;

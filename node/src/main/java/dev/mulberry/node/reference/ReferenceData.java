@@ -3,6 +3,7 @@ package dev.mulberry.node.reference;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.InstrumentRules;
+import dev.mulberry.protocol.TradingPhase;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -36,6 +37,8 @@ public final class ReferenceData {
     private NameTable<Account> accounts = new NameTable<>(Account::id, Account::name);
     private Firms firms = Firms.EMPTY;
     private boolean venueHalted;
+    private boolean preOpen;
+    private @Nullable ScheduleState scheduleState;
     private int closeCount;
     private int postingCloseCount;
     private RestrictionVersion restrictionVersion = RestrictionVersion.INITIAL;
@@ -59,6 +62,8 @@ public final class ReferenceData {
         accounts = original.accounts;
         firms = original.firms;
         venueHalted = original.venueHalted;
+        preOpen = original.preOpen;
+        scheduleState = original.scheduleState;
         closeCount = original.closeCount;
         restrictionVersion = original.restrictionVersion;
         disableVersionsByAccountId = original.disableVersionsByAccountId;
@@ -128,8 +133,23 @@ public final class ReferenceData {
         return firms;
     }
 
+    /** Returns whether the whole venue refuses orders. */
     public boolean isVenueHalted() {
-        return venueHalted;
+        return getPhase() != TradingPhase.OPEN;
+    }
+
+    /** Returns the stricter of the operators' phase and the schedule's. */
+    public TradingPhase getPhase() {
+        TradingPhase phase = getOperatorPhase();
+        return scheduleState != null && scheduleState.phase().compareTo(phase) < 0 ? scheduleState.phase() : phase;
+    }
+
+    public TradingPhase getOperatorPhase() {
+        return venueHalted ? TradingPhase.CLOSED : preOpen ? TradingPhase.PRE_OPEN : TradingPhase.OPEN;
+    }
+
+    public @Nullable ScheduleState getScheduleState() {
+        return scheduleState;
     }
 
     public int getCloseCount() {
@@ -143,7 +163,7 @@ public final class ReferenceData {
 
     /** Returns whether the instrument is halted or delisted, or the whole venue is halted. */
     public boolean isHalted(int instrumentId) {
-        return venueHalted || haltedInstruments.get(instrumentId) || isDelisted(instrumentId);
+        return isVenueHalted() || haltedInstruments.get(instrumentId) || isDelisted(instrumentId);
     }
 
     /** Returns the ids, ascending, of the instruments that are halted individually. */
@@ -238,6 +258,18 @@ public final class ReferenceData {
     public ReferenceData withVenueHalted(boolean halted) {
         ReferenceData copy = new ReferenceData(this);
         copy.venueHalted = halted;
+        return copy;
+    }
+
+    public ReferenceData withPreOpen(boolean active) {
+        ReferenceData copy = new ReferenceData(this);
+        copy.preOpen = active;
+        return copy;
+    }
+
+    public ReferenceData withScheduleState(@Nullable ScheduleState state) {
+        ReferenceData copy = new ReferenceData(this);
+        copy.scheduleState = state;
         return copy;
     }
 

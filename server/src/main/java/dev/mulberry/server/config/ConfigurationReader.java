@@ -58,7 +58,7 @@ final class ConfigurationReader {
         return new ClusterConfiguration(file, topology, ntpServers, List.copyOf(nodes));
     }
 
-    private static Section parseFile(Path file) {
+    static Section parseFile(Path file) {
         // Some editors write a byte order mark, which the parser rejects.
         TomlParseResult result = Toml.parse(ClusterConfiguration.readText(file).replaceFirst("^\\uFEFF", ""));
         if (result.hasErrors()) {

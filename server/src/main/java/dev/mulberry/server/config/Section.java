@@ -74,7 +74,7 @@ final class Section {
     String getRequiredString(String key) {
         String value = getString(key, "");
         if (value.isEmpty()) {
-            throw createError(key, "is required; the table has the keys " + new TreeSet<>(getKeys()));
+            throw createMissingKeyError(key);
         }
         return value;
     }
@@ -120,6 +120,10 @@ final class Section {
         }
     }
 
+    ConfigurationException createMissingKeyError(String key) {
+        return createError(key, "is required; the table has the keys " + new TreeSet<>(getKeys()));
+    }
+
     ConfigurationException createError(String key, String message) {
         TomlPosition position = table.inputPositionOf(List.of(key));
         if (position == null && defaults != null && defaults.getKeys().contains(key)) {
@@ -129,7 +133,7 @@ final class Section {
         return new ConfigurationException(fileName + line + ": " + keyPrefix + key + " " + message);
     }
 
-    private <T> @Nullable T findValue(String key, Class<T> type, String expected) {
+    <T> @Nullable T findValue(String key, Class<T> type, String expected) {
         knownKeys.add(key);
         T defaultValue = defaults == null ? null : defaults.findValue(key, type, expected);
         Object value = table.get(List.of(key));
@@ -142,7 +146,7 @@ final class Section {
         return type.cast(value);
     }
 
-    private static String describeValue(Object value) {
+    static String describeValue(Object value) {
         return switch (value) {
             case String text -> "the string \"" + Toml.tomlEscape(text) + "\"";
             case TomlArray _ -> "an array";

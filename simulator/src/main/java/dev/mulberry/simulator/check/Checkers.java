@@ -248,6 +248,7 @@ public final class Checkers {
             disconnectChecker.checkCommit(getViewKey(), committed);
             operatorChangeChecker.checkCommit(getViewKey(), committed, shard, scheduler.getWallNanos());
             escrowChecker.checkCommit(committed);
+            TradingDayChecker.checkCommit(committed, shard, () -> requestChecker.isPosting(committed.event()));
             deadlineChecker.checkCommit(
                     committed,
                     shard.getEngine().getRulesVersion(),

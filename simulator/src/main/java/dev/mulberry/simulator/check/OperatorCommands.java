@@ -32,6 +32,7 @@ public final class OperatorCommands {
             .thenComparingLong(ReferenceData::getVersion);
 
     private final List<OperatorCommand> changes = new ArrayList<>();
+    private final ScheduledCloses scheduledCloses = new ScheduledCloses();
     private final Map<Integer, ReferenceData> dataBySite = new HashMap<>();
     private final Map<ViewKey, RestrictionVersion> appliedVersions = new HashMap<>();
     private final Scheduler scheduler;
@@ -44,6 +45,9 @@ public final class OperatorCommands {
 
     /** Records an attempt of any command, and returns the consumer of whether it has succeeded. */
     public Consumer<Boolean> beginAttempt(int site, String name, List<List<String>> rows) {
+        if (name.equals("schedule.load")) {
+            scheduledCloses.recordLoad(rows, scheduler.getWallNanos());
+        }
         List<String> arguments = rows.stream().flatMap(List::stream).toList();
         String argument = arguments.isEmpty() ? "" : arguments.getFirst();
         String id = arguments.size() > 1 ? arguments.get(1) : "";
@@ -86,6 +90,10 @@ public final class OperatorCommands {
         if (shard.getEngine().getControlVersion() >= data.getVersion()) {
             appliedVersions.merge(view, data.getRestrictionVersion(), OperatorCommand::mergeVersions);
         }
+    }
+
+    public boolean hasScheduleLoad() {
+        return scheduledCloses.hasLoad();
     }
 
     /** Returns the closes and disables. */
@@ -138,6 +146,7 @@ public final class OperatorCommands {
     }
 
     private void recordData(int site, ReferenceData data) {
+        scheduledCloses.addCloses(data, changes);
         dataBySite.merge(site, data, BinaryOperator.maxBy(DATA_ORDER));
     }
 

@@ -3,6 +3,7 @@ package dev.mulberry.simulator.check;
 import static dev.mulberry.simulator.runtime.Violation.require;
 
 import dev.mulberry.client.model.Order;
+import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
@@ -81,6 +82,11 @@ final class RequestChecker {
         if (event.getType() == EventType.FILL || event.getType() == EventType.ORDER_EXPIRED) {
             checkOrderTerms(getExecution(event.getAccountId(), event.getRequestId()), committed);
         }
+    }
+
+    boolean isPosting(Event answer) {
+        Execution execution = executions.get(new RequestKey(answer.getAccountId(), answer.getRequestId()));
+        return execution != null && execution.tracked.getRequest() instanceof Post;
     }
 
     /** Returns whether {@code event} is the first of a posting or an order. */

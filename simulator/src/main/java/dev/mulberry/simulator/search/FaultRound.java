@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Some seconds of random faults under load, followed by the heal and the final verification. */
 record FaultRound(Simulation simulation, RandomWorkload workload, RandomChoices choices) {
     private static final int ROUNDS_PER_CONTROL_OUTAGE = 10;
+    private static final int ROUNDS_PER_SCHEDULE = 5;
     private static final int MAX_BURST_REQUEST_COUNT = 300;
 
     void runRound() {
@@ -44,6 +45,9 @@ record FaultRound(Simulation simulation, RandomWorkload workload, RandomChoices 
                 .flatMap(List::stream)
                 .map(this::addResend)
                 .toList();
+        if (!losesSite && random.nextInt(ROUNDS_PER_SCHEDULE) == 0) {
+            operatorFaults.loadSchedule();
+        }
         FaultGenerator faults = new FaultGenerator(simulation.getCluster(), choices, kinds);
         faults.start();
         simulation.runFor(phaseDuration);

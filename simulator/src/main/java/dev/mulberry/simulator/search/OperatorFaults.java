@@ -9,8 +9,10 @@ import dev.mulberry.simulator.runtime.Links;
 import dev.mulberry.simulator.runtime.Scheduler;
 import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.simulator.workload.Operator;
+import dev.mulberry.simulator.workload.ShortNight;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** Operator commands that disturb trading or move replicas while other faults go on. */
@@ -39,6 +41,8 @@ record OperatorFaults(Simulation simulation, RandomChoices choices) {
                                 choices.chooseElement(List.of(
                                         "",
                                         simulation.getInstruments().getFirst().symbol())))),
+                new FaultKind("pre_open", this::startPreOpen),
+                new FaultKind("schedule", this::loadSchedule),
                 new FaultKind("close", () -> giveChange(choices.chooseSiteName(), chooseClose(), chooseId())),
                 new FaultKind(
                         "account_disabled", () -> giveChange(choices.chooseSiteName(), chooseDisable(), chooseId())),
@@ -76,6 +80,26 @@ record OperatorFaults(Simulation simulation, RandomChoices choices) {
     private Fault restrictTrading(String command, String undoCommand, String target) {
         Operator operator = simulation.getOperator(choices.chooseSiteName());
         return createUndo(operator, operator.runCommand(command, target), undoCommand, target);
+    }
+
+    private Fault startPreOpen() {
+        Operator operator = simulation.getOperator(choices.chooseSiteName());
+        return createUndo(operator, operator.runCommand("pre-open"), "resume", "");
+    }
+
+    /** Loads a schedule whose night begins within seconds, or has just begun. It ends by itself, with an open. */
+    Fault loadSchedule() {
+        RandomGenerator random = choices.getRandom();
+        ShortNight night = ShortNight.startingIn(
+                simulation.getCluster().getScheduler().getWallNanos(),
+                random.nextInt(-2, 4),
+                random.nextInt(1, 5),
+                random.nextInt(5),
+                random.nextBoolean());
+        var _ = simulation
+                .getOperator(choices.chooseSiteName())
+                .runCommand("schedule.load", night.createSchedule().encodeRows());
+        return FaultKind.INSTANTANEOUS;
     }
 
     private Fault giveChange(String siteName, Change change, String id) {

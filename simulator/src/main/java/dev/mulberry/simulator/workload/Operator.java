@@ -109,7 +109,7 @@ public final class Operator {
         return pendingCommandCount == 0;
     }
 
-    private CompletableFuture<String> runCommand(String command, List<List<String>> rows) {
+    public CompletableFuture<String> runCommand(String command, List<List<String>> rows) {
         return runCommand(command, rows, _ -> false);
     }
 
