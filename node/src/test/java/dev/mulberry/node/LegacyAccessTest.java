@@ -22,8 +22,8 @@ class LegacyAccessTest {
             "ledger.CancelScopes",
             "ledger.SnapshotLoader",
             "ledger.Withdrawals",
-            "policy.OrderProcessor",
-            "request.Lifecycle",
+            "order.OrderProcessor",
+            "request.RequestScheduler",
             "request.RequestIntake",
             "state.SnapshotReader");
 
