@@ -14,12 +14,13 @@ final class AttributionTotals {
     private long fillCount;
     private long totalNanos;
 
-    void addFill(FillAttribution attribution) {
-        fillCount++;
-        totalNanos += attribution.getFill().getLatencyNanos();
-        fillCountsByCause.merge(attribution.getCause(), 1L, Long::sum);
-        attribution.getNanosByStage().forEach((stage, nanos) -> nanosByStage.merge(stage, nanos, Long::sum));
-        attribution.getNanosByCause().forEach((cause, nanos) -> nanosByCause.merge(cause, nanos, Long::sum));
+    /** {@code weight} is the number of fills that this one stands for. */
+    void addFill(FillAttribution attribution, long weight) {
+        fillCount += weight;
+        totalNanos += weight * attribution.getFill().getLatencyNanos();
+        fillCountsByCause.merge(attribution.getCause(), weight, Long::sum);
+        attribution.getNanosByStage().forEach((stage, nanos) -> nanosByStage.merge(stage, weight * nanos, Long::sum));
+        attribution.getNanosByCause().forEach((cause, nanos) -> nanosByCause.merge(cause, weight * nanos, Long::sum));
     }
 
     void writeFigures(ObjectNode node) {

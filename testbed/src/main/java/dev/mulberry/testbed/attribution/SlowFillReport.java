@@ -18,18 +18,23 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /** Attributes the fills that missed the target, and the slowest 1%. */
 public final class SlowFillReport {
     public static final long TARGET_NANOS = 5_000_000;
 
+    /** The work grows with the sum of the latencies. Beyond this sum, which takes an overloaded run, the fills are sampled. */
+    private static final double MAX_ATTRIBUTED_NANOS = 5_000e9;
+
     private static final int MAX_ROW_COUNT = 100_000;
+    private static final int FILLS_PER_BATCH = 1 << 16;
     private static final int LISTED_DELAY_COUNT = 20;
     private static final long NANOS_PER_SECOND = 1_000_000_000;
 
     private final Trace trace;
     private final TraceIndex index;
+    private final int sampleInterval;
     private final AttributionTotals overTarget = new AttributionTotals();
     private final AttributionTotals slowestPercent = new AttributionTotals();
     private final Map<Long, AttributionTotals> overTargetBySecond = new TreeMap<>();
@@ -37,14 +42,25 @@ public final class SlowFillReport {
     private final Queue<FillAttribution> slowestFills = new PriorityQueue<>(
             Comparator.comparingLong(attribution -> attribution.getFill().getLatencyNanos()));
 
-    /** {@code fills} may be a parallel stream. */
-    public SlowFillReport(Trace trace, Stream<SlowFill> fills) {
+    public SlowFillReport(Trace trace, List<SlowFill> fills) {
         this.trace = trace;
         index = new TraceIndex(trace);
-        fills.map(fill -> new FillAttribution(fill, index)).forEach(this::addFill);
+        double totalNanos =
+                fills.parallelStream().mapToDouble(SlowFill::getLatencyNanos).sum();
+        sampleInterval = 1 + (int) (totalNanos / MAX_ATTRIBUTED_NANOS);
+        // The results are added in order, so that ties are broken in the same way by every check of a record.
+        for (int start = 0; start < fills.size(); start += FILLS_PER_BATCH) {
+            IntStream.range(start, Math.min(fills.size(), start + FILLS_PER_BATCH))
+                    .parallel()
+                    .filter(fillIndex -> fillIndex % sampleInterval == 0)
+                    .mapToObj(fillIndex -> new FillAttribution(fills.get(fillIndex), index))
+                    .toList()
+                    .forEach(this::addFill);
+        }
     }
 
     public void writeFigures(ObjectNode node) {
+        node.put("sample_interval", sampleInterval);
         overTarget.writeFigures(node.putObject("over_5_ms"));
         slowestPercent.writeFigures(node.putObject("slowest_percent"));
         ArrayNode seconds = node.putArray("over_5_ms_by_second");
@@ -75,19 +91,19 @@ public final class SlowFillReport {
         }
     }
 
-    private synchronized void addFill(FillAttribution attribution) {
+    private void addFill(FillAttribution attribution) {
         SlowFill fill = attribution.getFill();
         if (fill.inSlowestPercent()) {
-            slowestPercent.addFill(attribution);
+            slowestPercent.addFill(attribution, sampleInterval);
         }
         if (fill.getLatencyNanos() > TARGET_NANOS) {
-            overTarget.addFill(attribution);
+            overTarget.addFill(attribution, sampleInterval);
             overTargetBySecond
                     .computeIfAbsent(
                             (fill.intendedNanos() - trace.openNanos()) / NANOS_PER_SECOND, _ -> new AttributionTotals())
-                    .addFill(attribution);
+                    .addFill(attribution, sampleInterval);
             if (attribution.getMainDelay() != null) {
-                fillCountsByDelay.merge(attribution.getMainDelay(), 1, Integer::sum);
+                fillCountsByDelay.merge(attribution.getMainDelay(), sampleInterval, Integer::sum);
             }
             slowestFills.add(attribution);
             if (slowestFills.size() > MAX_ROW_COUNT) {

@@ -59,7 +59,10 @@ final class TailReport {
                         .mapToObj(row -> new ResponseRange(loop, row)))
                 .toList();
         slowFills = new SlowFillReport(
-                trace, ranges.parallelStream().flatMap(range -> findSlowFills(logs.get(range.loopIndex()), range)));
+                trace,
+                ranges.parallelStream()
+                        .flatMap(range -> findSlowFills(logs.get(range.loopIndex()), range))
+                        .toList());
     }
 
     SlowFillReport getSlowFills() {

@@ -10,6 +10,7 @@ import dev.mulberry.testbed.record.TraceEvent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -129,7 +130,7 @@ class FillAttributionTest {
         SlowFill fastFill = new SlowFill(0, 5, 0, 7, 101, 30 * MILLIS, 30 * MILLIS, 34 * MILLIS, true);
         ObjectNode figures = JsonNodeFactory.instance.objectNode();
 
-        SlowFillReport report = new SlowFillReport(createTrace(), Stream.of(FILL, fastFill));
+        SlowFillReport report = new SlowFillReport(createTrace(), List.of(FILL, fastFill));
         report.writeFigures(figures);
         report.writeCsv(directory.resolve("slow-fills.csv"));
 
@@ -141,6 +142,18 @@ class FillAttributionTest {
         assertThat(Files.readAllLines(directory.resolve("slow-fills.csv")))
                 .hasSize(2)
                 .endsWith("0,a,7,100,20000,generator:computing,generator/loop-0,other,1000,,,,,,,19000");
+    }
+
+    @Test
+    void samplesTheFillsOfAnOverloadedRun() throws IOException {
+        SlowFill fill = new SlowFill(0, 5, 0, 7, 100, 0, 0, 1_000 * MILLIS, false);
+        ObjectNode figures = JsonNodeFactory.instance.objectNode();
+
+        new SlowFillReport(createTrace(), Collections.nCopies(12_000, fill)).writeFigures(figures);
+
+        assertThat(figures.get("sample_interval").asInt()).isEqualTo(3);
+        assertThat(figures.at("/over_5_ms/count").asInt()).isEqualTo(12_000);
+        assertThat(figures.at("/over_5_ms/mean_ms").asDouble()).isEqualTo(1_000);
     }
 
     private void addSlowCommit() {
