@@ -10,59 +10,59 @@ import java.util.function.LongSupplier;
 /**
  * Decides which committed entries one loop applies in each iteration, after Raft's messages have been sent.
  *
- * <p>An order waits for the end of a shard loop's iteration five times, so iterations must be short and equal. Entries
- * that a client awaits are applied at once. What remains of a byte budget goes to the leaders' other entries, which
- * arrive from the other sites in bursts, and then to followers. The budget grows with the backlog, so a busy loop keeps
- * up. Followers are applied in rounds, one after another, so that each one's state is loaded into the cache once a round.
+ * <p>An order waits for the end of a shard loop's iteration several times, so iterations must be short. Entries that a client
+ * awaits are applied at once. The others are <em>deferred</em>: the leaders' imports, which arrive in bursts, and the overdue
+ * batches of followers. They get a short slice of each iteration, which grows with their backlog, so that a busy loop keeps up.
  */
 final class ApplyScheduler {
-    private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-    private static final long BUDGET_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-    private static final int MIN_BUDGET_BYTES = 1024;
-    private static final int LARGE_BUDGET_BYTES = 32 * 1024;
-    private static final int MAX_BUDGET_BYTES = 256 * 1024;
     /** After this long, the loop sends the answers so far and serves the other nodes' commits. See journal/measurements/tail-latency.md. */
-    private static final long SLICE_NANOS = 300_000;
+    private static final long AWAITED_SLICE_NANOS = 300_000;
 
-    /** The budget is its minimum times the square of the backlog in this unit. A new leader must first apply its backlog. */
-    private static final double BACKLOG_UNIT_BYTES = 1 << 20;
+    private static final int AWAITED_STEP_BYTES = 32 * 1024;
+    private static final int DEFERRED_STEP_BYTES = 1024;
+
+    /** A step is charged at least this, which also ends a slice in the simulator, where it takes no time. */
+    private static final long MIN_STEP_NANOS = 10_000;
+
+    private static final long MIN_DEFERRED_SLICE_NANOS = 50_000;
+    private static final long MAX_DEFERRED_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+    /** With this backlog, deferred entries get as much time as the rest of the loop. */
+    private static final long EQUAL_SHARE_BACKLOG_BYTES = 1 << 20;
+
+    /** A whole batch, so that the loop takes the followers' batches from the apply thread one at a time. */
+    private static final int STEPS_PER_TURN = BackgroundApplier.MAX_BATCH_BYTES / DEFERRED_STEP_BYTES;
 
     /** One replica's unapplied entries. */
     interface Backlog {
-        boolean isLeader();
-
         long getUnappliedBytes();
 
-        /** Applies committed entries, and returns how much of {@code budgetBytes} that used. */
-        int applyDeferredEntries(int budgetBytes);
+        /** Applies about {@code stepBytes} of the committed entries, and at least one. */
+        void applyCommittedEntries(int stepBytes);
     }
 
     private final List<? extends Backlog> replicas;
-
     private final IntConsumer applyListener;
-    private final BitSet awaitedIndexes = new BitSet();
     private final LongSupplier nanoClock;
+    private final BitSet awaitedIndexes = new BitSet();
     private final BitSet passIndexes = new BitSet();
-    private final BitSet dueIndexes = new BitSet();
+    private final BitSet deferredIndexes = new BitSet();
+    private int turnIndex;
+    private int turnStepCount;
 
-    private int budgetBytes = MIN_BUDGET_BYTES;
-    private int awaitedBytes;
-    private long nextBudgetNanos;
-    private int lastDueIndex;
-    private long roundStartNanos;
-    private int roundIndex;
+    /** When the last slice ended with deferred entries left, or {@link Loop#NO_DEADLINE}. */
+    private long sliceEndNanos = Loop.NO_DEADLINE;
 
     /** @param applyListener takes the index of each scheduled replica that has applied entries */
     ApplyScheduler(List<? extends Backlog> replicas, IntConsumer applyListener, LongSupplier nanoClock) {
-        this.nanoClock = nanoClock;
         this.replicas = replicas;
-
         this.applyListener = applyListener;
+        this.nanoClock = nanoClock;
     }
 
-    /** Schedules committed entries that must not wait for a round. The replica repeats this in each poll while any remain. */
+    /** Schedules committed entries. The replica repeats this after each step while any remain. */
     void scheduleReplica(int replicaIndex, boolean awaited) {
-        (awaited ? awaitedIndexes : dueIndexes).set(replicaIndex);
+        (awaited ? awaitedIndexes : deferredIndexes).set(replicaIndex);
     }
 
     /** Continues the pass over the replicas with awaited entries for one time slice, and returns whether there were any. */
@@ -73,11 +73,11 @@ final class ApplyScheduler {
         if (passIndexes.isEmpty()) {
             return false;
         }
-        long endNanos = nanoClock.getAsLong() + SLICE_NANOS;
+        long endNanos = nanoClock.getAsLong() + AWAITED_SLICE_NANOS;
         do {
             int index = passIndexes.nextSetBit(0);
             passIndexes.clear(index);
-            awaitedBytes += applyEntries(index, LARGE_BUDGET_BYTES);
+            applyEntries(index, AWAITED_STEP_BYTES);
         } while (hasUnfinishedPass() && nanoClock.getAsLong() < endNanos);
         return true;
     }
@@ -86,69 +86,55 @@ final class ApplyScheduler {
         return !passIndexes.isEmpty();
     }
 
-    /** Applies other entries with what is left of this iteration's budget, and returns the time of the next iteration. */
-    long applyOtherEntries(long nowNanos) {
+    boolean hasScheduledEntries() {
+        return !awaitedIndexes.isEmpty() || !deferredIndexes.isEmpty() || hasUnfinishedPass();
+    }
+
+    /** Applies deferred entries for one time slice, unless a pass over awaited ones is unfinished. */
+    void applyDeferredEntries() {
         if (hasUnfinishedPass()) {
-            return nowNanos;
+            return;
         }
-        if (nowNanos >= nextBudgetNanos) {
-            nextBudgetNanos = nowNanos + BUDGET_INTERVAL_NANOS;
-            budgetBytes = computeBudgetBytes();
+        if (deferredIndexes.isEmpty()) {
+            sliceEndNanos = Loop.NO_DEADLINE;
+            return;
         }
-        // Awaited entries must not starve the others.
-        int remainingBytes = Math.max(budgetBytes / 4, budgetBytes - awaitedBytes);
-        awaitedBytes = 0;
-        while (remainingBytes > 0 && !dueIndexes.isEmpty()) {
-            lastDueIndex = dueIndexes.nextSetBit(lastDueIndex + 1);
-            if (lastDueIndex >= 0) {
-                remainingBytes -= applyEntries(lastDueIndex, remainingBytes);
-            }
+        long nowNanos = nanoClock.getAsLong();
+        for (long remainingNanos = computeSliceNanos(nowNanos); remainingNanos > 0 && !deferredIndexes.isEmpty(); ) {
+            long stepStartNanos = nowNanos;
+            applyEntries(selectDeferredReplica(), DEFERRED_STEP_BYTES);
+            nowNanos = nanoClock.getAsLong();
+            remainingNanos -= Math.max(MIN_STEP_NANOS, nowNanos - stepStartNanos);
         }
-        long roundDeadlineNanos = continueRound(remainingBytes, nowNanos);
-        return awaitedIndexes.isEmpty() && dueIndexes.isEmpty() ? roundDeadlineNanos : nowNanos;
+        sliceEndNanos = deferredIndexes.isEmpty() ? Loop.NO_DEADLINE : nowNanos;
     }
 
-    private int computeBudgetBytes() {
-        double backlog = 0;
-        int minBytes = MIN_BUDGET_BYTES;
-        for (int index = 0; index < replicas.size(); index++) {
-            double replicaBacklog = replicas.get(index).getUnappliedBytes() / BACKLOG_UNIT_BYTES;
-            backlog += replicaBacklog;
-            // Raft does not count such a replica as fit to lead.
-            minBytes = replicaBacklog > 1 ? LARGE_BUDGET_BYTES : minBytes;
+    private long computeSliceNanos(long nowNanos) {
+        long otherWorkNanos = nowNanos - Math.min(nowNanos, sliceEndNanos);
+        double backlogBytes = 0;
+        for (int index = deferredIndexes.nextSetBit(0); index >= 0; index = deferredIndexes.nextSetBit(index + 1)) {
+            backlogBytes += (double) replicas.get(index).getUnappliedBytes();
         }
-        return Math.clamp((long) (MIN_BUDGET_BYTES * backlog * backlog), minBytes, MAX_BUDGET_BYTES);
+        return Math.clamp(
+                (long) ((double) otherWorkNanos * backlogBytes / EQUAL_SHARE_BACKLOG_BYTES),
+                MIN_DEFERRED_SLICE_NANOS,
+                MAX_DEFERRED_SLICE_NANOS);
     }
 
-    private int applyEntries(int index, int maxBytes) {
+    private int selectDeferredReplica() {
+        if (turnStepCount == STEPS_PER_TURN || !deferredIndexes.get(turnIndex)) {
+            turnStepCount = 0;
+            int nextIndex = deferredIndexes.nextSetBit(turnIndex + 1);
+            turnIndex = nextIndex >= 0 ? nextIndex : deferredIndexes.nextSetBit(0);
+        }
+        turnStepCount++;
+        return turnIndex;
+    }
+
+    private void applyEntries(int index, int stepBytes) {
         awaitedIndexes.clear(index);
-        dueIndexes.clear(index);
-        int appliedBytes = replicas.get(index).applyDeferredEntries(maxBytes);
+        deferredIndexes.clear(index);
+        replicas.get(index).applyCommittedEntries(stepBytes);
         applyListener.accept(index);
-        return appliedBytes;
-    }
-
-    private long continueRound(int maxBytes, long nowNanos) {
-        if (roundIndex == replicas.size()) {
-            if (nowNanos < getNextRoundNanos()) {
-                return getNextRoundNanos();
-            }
-            roundStartNanos = nowNanos;
-            roundIndex = 0;
-        }
-        for (int remainingBytes = maxBytes; roundIndex < replicas.size(); roundIndex++) {
-            Backlog replica = replicas.get(roundIndex);
-            if (remainingBytes > 0 && !replica.isLeader()) {
-                remainingBytes -= replica.applyDeferredEntries(remainingBytes);
-            }
-            if (remainingBytes <= 0) {
-                return nowNanos;
-            }
-        }
-        return getNextRoundNanos();
-    }
-
-    private long getNextRoundNanos() {
-        return Loop.computeNextTick(roundStartNanos, ROUND_INTERVAL_NANOS);
     }
 }

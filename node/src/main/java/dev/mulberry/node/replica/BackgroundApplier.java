@@ -1,104 +1,105 @@
 package dev.mulberry.node.replica;
 
-import dev.mulberry.storage.BackgroundExecutor;
+import dev.mulberry.node.runtime.ApplyExecutor;
+import dev.mulberry.node.runtime.Loop;
+import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.storage.history.EventBatch;
 import dev.mulberry.storage.history.HistoryEvent;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import org.agrona.DirectBuffer;
-import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.IntArrayList;
-import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Applies one follower's committed entries on a background thread, when its loop has no idle time for them.
+ * Applies one follower's committed entries on the {@link ApplyExecutor}. See journal/decisions/loop-scheduling.md.
  *
- * <p>The loop copies a batch of entries and passes ownership of the state machine to the task. The history stays with the
+ * <p>The loop copies a batch of entries and passes ownership of the state machine to the executor. The history stays with the
  * loop, which appends the batch's events when it takes the state machine back. Raft counts the entries as applied from the
- * start, so the loop must call {@link #finishBatch} before any use of the state machine.
+ * start, so the loop must call {@link #finishBatch} before any use of the state machine. If the executor lacks CPU time, the
+ * batch becomes <em>overdue</em>, and the loop applies the rest itself.
  */
-final class BackgroundApplier {
+final class BackgroundApplier implements ApplyExecutor.Job {
+    /** Bounds the time that the loop takes to copy a batch, to append its events, and to finish it for an election. */
+    static final int MAX_BATCH_BYTES = 32 * 1024;
 
-    /** Bounds the time that the loop takes to append a batch's events. */
-    private static final int MAX_BATCH_BYTES = 128 * 1024;
+    /** About 50 µs, the longest that the loop waits for the executor unless one entry is larger. */
+    private static final int STEP_BYTES = 2 * 1024;
 
-    /** Longer than a round of the {@link ApplyScheduler}, so that a loop that keeps up wakes no thread. */
-    private static final long MAX_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
+    private static final long BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    private enum BatchState {
-        PENDING,
-        APPLYING,
-        APPLIED,
-        FAILED
-    }
+    /** Spreads the batches of a loop's followers over the interval. */
+    private static final int PHASE_COUNT = 10;
 
-    private final ExpandableArrayBuffer entries = new ExpandableArrayBuffer();
-    private final UnsafeBuffer entriesView = new UnsafeBuffer();
+    private static final long BATCH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** Below the backlog at which Raft no longer counts a follower as fit to lead. */
+    private static final int LARGE_BACKLOG_BYTES = 768 * 1024;
+
+    /** The timeout at {@link #LARGE_BACKLOG_BYTES}. It falls in proportion to a larger backlog, which therefore stays bounded. */
+    private static final long LARGE_BACKLOG_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+    private final EntryBatch entries = new EntryBatch();
     private final EventBatch events = new EventBatch();
     private final IntArrayList eventOrigins = new IntArrayList();
     private final HistoryEvent eventView = new HistoryEvent();
     private final Replica replica;
-    private final ReplicaHost host;
     private final ReplicatedStateMachine stateMachine;
     private final ReplicaHistory history;
-    private final BackgroundExecutor executor;
+    private final ReplicaHost host;
+    private final NodeSettings settings;
+    private final LongAdder loopBytesCounter;
+    private final long phaseNanos;
 
-    /** Written under this object's monitor. */
-    private volatile BatchState batchState = BatchState.APPLIED;
+    /** Null unless the executor owns the state machine. */
+    private ApplyExecutor.@Nullable Submission submission;
 
-    private int entryBytes;
     private boolean collecting;
     private boolean batchOpen;
-    private boolean taskPending;
+    private boolean overdue;
+    private boolean applying;
+    private boolean failed;
+    private long batchStartNanos;
+    private long nextBatchNanos;
 
-    /** Since when committed entries have been waiting, or 0 if none are. */
-    private long waitingSinceNanos;
-
-    BackgroundApplier(Replica replica, ReplicatedStateMachine stateMachine, ReplicaHistory history, ReplicaHost host) {
-        this.host = host;
+    BackgroundApplier(
+            Replica replica,
+            int indexInHost,
+            ReplicatedStateMachine stateMachine,
+            ReplicaHistory history,
+            ReplicaHost host) {
         this.replica = replica;
         this.stateMachine = stateMachine;
         this.history = history;
-        this.executor = host.getLoopContext().getApplyExecutor();
+        this.host = host;
+        settings = host.getNodeContext().getSettings();
+        loopBytesCounter = host.getNodeContext().getCounters().getCounter("follower_bytes_applied_on_loop");
+        phaseNanos = indexInHost % PHASE_COUNT * (BATCH_INTERVAL_NANOS / PHASE_COUNT);
     }
 
     boolean hasOpenBatch() {
         return batchOpen;
     }
 
-    /** Returns whether {@link #finishBatch} would have to wait for the background thread. */
-    boolean isRunning() {
-        return batchState == BatchState.APPLYING;
+    boolean hasOverdueBatch() {
+        return overdue;
     }
 
-    void markCaughtUp() {
-        waitingSinceNanos = 0;
-    }
-
-    /** Starts a batch if the committed entries have waited too long, or {@code hasLargeBacklog}. */
-    void startBatchIfBehind(boolean hasLargeBacklog, long nowNanos) {
-        if (!replica.hasCommittedEntries()) {
-            return;
+    /** Starts a batch that is due, or finds the open one overdue. Returns the time of the next call. */
+    long poll(long nowNanos) {
+        if (!batchOpen) {
+            if (!replica.hasCommittedEntries()) {
+                return Loop.NO_DEADLINE;
+            }
+            int maxBatchBytes = settings.scaleSize(MAX_BATCH_BYTES, 1);
+            if (nowNanos < nextBatchNanos && replica.getUnappliedBytes() < maxBatchBytes) {
+                return nextBatchNanos;
+            }
+            startBatch(maxBatchBytes, nowNanos);
         }
-        if (waitingSinceNanos == 0) {
-            waitingSinceNanos = nowNanos;
-        }
-        boolean isBehind = hasLargeBacklog || nowNanos - waitingSinceNanos > MAX_LAG_NANOS;
-        if (!isBehind || taskPending || !host.hasBackgroundCapacity()) {
-            return;
-        }
-        entryBytes = 0;
-        collecting = true;
-        if (!replica.getRaftGroup().applyEntries(MAX_BATCH_BYTES)) {
-            markCaughtUp();
-        }
-        collecting = false;
-        synchronized (this) {
-            batchState = BatchState.PENDING;
-        }
-        batchOpen = true;
-        taskPending = true;
-        host.addBackgroundBatches(1);
-        executor.execute(this::applyBatch, this::onTaskCompleted);
+        long timeoutNanos = batchStartNanos + computeTimeoutNanos();
+        overdue |= nowNanos >= timeoutNanos;
+        return overdue ? Loop.NO_DEADLINE : timeoutNanos;
     }
 
     /** Announces an entry to the state machine if the loop owns it and is about to apply that entry. */
@@ -109,9 +110,7 @@ final class BackgroundApplier {
     /** Adds a committed entry to the batch that is being started, or else applies it on the loop. */
     void applyEntry(DirectBuffer entry, int offset, int length) {
         if (collecting) {
-            entries.putInt(entryBytes, length);
-            entries.putBytes(entryBytes + Integer.BYTES, entry, offset, length);
-            entryBytes += Integer.BYTES + length;
+            entries.addEntry(entry, offset, length);
         } else {
             finishBatch();
             stateMachine.apply(entry, offset, length);
@@ -128,60 +127,87 @@ final class BackgroundApplier {
         }
     }
 
-    /**
-     * Returns the state machine to the loop. It waits for a task that is running, and does the work of one that has not
-     * started. A call from within the state machine has no effect.
-     */
+    /** Returns the state machine to the loop, with all entries of the batch applied. A call from within it has no effect. */
     void finishBatch() {
-        if (!batchOpen || !applyBatch()) {
+        if (batchOpen) {
+            continueBatch(Integer.MAX_VALUE);
+        }
+    }
+
+    /** Takes the open batch from the executor, and applies {@code minBytes} of it on the loop, or all that remains. */
+    void continueBatch(int minBytes) {
+        if (submission != null) {
+            if (!submission.revokeJob()) {
+                return;
+            }
+            submission = null;
+        }
+        if (failed) {
+            throw new IllegalStateException("group " + replica.getGroup() + " failed to apply a batch of entries");
+        }
+        if (applying) {
             return;
         }
+        overdue = true;
+        int previousBytes = entries.getRemainingBytes();
+        boolean hasEntries = applyStep(minBytes);
+        loopBytesCounter.add(previousBytes - entries.getRemainingBytes());
+        if (!hasEntries) {
+            closeBatch();
+        }
+    }
+
+    @Override
+    public boolean runStep() {
+        return applyStep(STEP_BYTES);
+    }
+
+    @Override
+    public void onCompleted() {
+        submission = null;
+        closeBatch();
+    }
+
+    private void startBatch(int maxBatchBytes, long nowNanos) {
+        entries.clear();
+        collecting = true;
+        if (!replica.getRaftGroup().applyEntries(maxBatchBytes)) {
+            nextBatchNanos = Loop.computeNextTick(nowNanos + phaseNanos, BATCH_INTERVAL_NANOS) - phaseNanos;
+        }
+        collecting = false;
+        batchOpen = true;
+        batchStartNanos = nowNanos;
+        submission = host.getLoopContext().getApplyExecutor().submitJob(this);
+    }
+
+    private long computeTimeoutNanos() {
+        int largeBacklogBytes = settings.scaleSize(LARGE_BACKLOG_BYTES, 1);
+        long backlogBytes = replica.getUnappliedBytes();
+        return backlogBytes < largeBacklogBytes
+                ? BATCH_TIMEOUT_NANOS
+                : LARGE_BACKLOG_TIMEOUT_NANOS * largeBacklogBytes / backlogBytes;
+    }
+
+    /** Returns whether entries remain. */
+    private boolean applyStep(int minBytes) {
+        applying = true;
+        try {
+            entries.applyEntries(stateMachine, settings.scaleSize(minBytes, 1));
+            applying = false;
+        } finally {
+            failed = applying;
+        }
+        return entries.getRemainingBytes() > 0;
+    }
+
+    private void closeBatch() {
         batchOpen = false;
+        overdue = false;
         for (int row = 0; row < events.getEventCount(); row++) {
             history.appendAppliedEvent(eventOrigins.getInt(row), events.getEvent(row, eventView));
         }
         events.clear();
         eventOrigins.clear();
-    }
-
-    /** Returns false if the calling thread is already applying the batch. */
-    private synchronized boolean applyBatch() {
-        if (batchState == BatchState.FAILED) {
-            throw new IllegalStateException("group " + replica.getGroup() + " failed to apply a batch of entries");
-        }
-        if (batchState == BatchState.PENDING) {
-            batchState = BatchState.APPLYING;
-            int offset = 0;
-            try {
-                entriesView.wrap(entries);
-                for (int announcedOffset = 0; offset < entryBytes; offset += Integer.BYTES + entries.getInt(offset)) {
-                    if (offset == announcedOffset) {
-                        announcedOffset = announceEntries(offset);
-                    }
-                    stateMachine.apply(entriesView, offset + Integer.BYTES, entries.getInt(offset));
-                }
-            } finally {
-                batchState = offset == entryBytes ? BatchState.APPLIED : BatchState.FAILED;
-            }
-        }
-        return batchState == BatchState.APPLIED;
-    }
-
-    /** Announces entries of the batch from {@code startOffset}, and returns the offset after the last. */
-    private int announceEntries(int startOffset) {
-        int offset = startOffset;
-        for (boolean acceptsMore = true;
-                acceptsMore && offset < entryBytes;
-                offset += Integer.BYTES + entries.getInt(offset)) {
-            acceptsMore = stateMachine.announceEntry(entriesView, offset + Integer.BYTES, entries.getInt(offset));
-        }
-        return offset;
-    }
-
-    private void onTaskCompleted() {
-        taskPending = false;
-        host.addBackgroundBatches(-1);
-        finishBatch();
-        replica.requestPoll();
+        replica.requestReplication();
     }
 }

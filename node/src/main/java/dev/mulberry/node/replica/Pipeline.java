@@ -74,7 +74,8 @@ final class Pipeline {
         }
         endStage(Stage.ANSWER);
 
-        long deadlineNanos = Math.min(applyScheduler.applyOtherEntries(nowNanos), publishDeadlineNanos);
+        applyScheduler.applyDeferredEntries();
+        long deadlineNanos = applyScheduler.hasScheduledEntries() ? nowNanos : publishDeadlineNanos;
         endStage(Stage.APPLY);
 
         long proposalNanos = Math.max(pacer.getNextBatchNanos(), findEarliest(proposalDeadlinesNanos));

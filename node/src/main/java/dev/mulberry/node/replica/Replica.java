@@ -33,11 +33,7 @@ import org.slf4j.LoggerFactory;
  * replica of every group, which stays empty and idle until it is made a member. Confined to its host's loop.
  */
 public final class Replica implements ApplyScheduler.Backlog {
-    /** A follower with more than this left to apply no longer waits for a round of the {@link ApplyScheduler}. */
-    private static final int MAX_ROUND_BYTES = 128 * 1024;
-
-    /** With this many times that backlog, the loop takes a follower back from a background thread that gets no CPU time. */
-    private static final int TAKEOVER_FACTOR = 16;
+    private static final int REPLAY_STEP_BYTES = 128 * 1024;
 
     /** A burst of imports fills the history backlog of every replica for a moment, and a handover would only delay it. */
     private static final long HISTORY_BACKLOG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -50,13 +46,11 @@ public final class Replica implements ApplyScheduler.Backlog {
     private final int group;
     private final NodeContext node;
     private final ReplicaSender sender;
-    private final int maxRoundBytes;
 
     private final ReplicatedStateMachine stateMachine;
     private final SnapshotFile snapshotFile;
     private final ReplicaHistory history;
     private final BackgroundApplier backgroundApplier;
-    private final boolean appliesInBackground;
     private final StateTransfers transfers;
     private final RaftSettings raftSettings;
     private final RaftGroup raftGroup;
@@ -79,7 +73,6 @@ public final class Replica implements ApplyScheduler.Backlog {
         this.group = group;
         this.node = host.getNodeContext();
         this.sender = new ReplicaSender(group, host);
-        this.maxRoundBytes = node.getSettings().scaleSize(MAX_ROUND_BYTES, 1);
 
         this.stateMachine = stateMachine;
         this.snapshotFile = new SnapshotFile(group, host.getStorage(), loop.getSnapshotExecutor(), stateMachine);
@@ -90,9 +83,7 @@ public final class Replica implements ApplyScheduler.Backlog {
         this.history = new ReplicaHistory(
                 this, host, metadata == null ? Collections.nCopies(positions.size(), IndexAndHash.UNKNOWN) : positions);
         history.requirePositions(positions);
-        this.backgroundApplier = new BackgroundApplier(this, stateMachine, history, host);
-        this.appliesInBackground =
-                group != Topology.CONTROL_GROUP && node.getSettings().backgroundApply();
+        this.backgroundApplier = new BackgroundApplier(this, indexInHost, stateMachine, history, host);
         this.transfers = new StateTransfers(this, host, stateMachine, snapshotFile, history);
         this.raftSettings = RaftSettings.DEFAULTS.divideSizes(node.getSettings().bufferScale());
         this.raftGroup = new RaftGroup(
@@ -105,7 +96,6 @@ public final class Replica implements ApplyScheduler.Backlog {
     }
 
     /** Returns whether this replica leads, has applied every entry of earlier terms, and holds the end of its history. */
-    @Override
     public boolean isLeader() {
         return leader;
     }
@@ -149,6 +139,10 @@ public final class Replica implements ApplyScheduler.Backlog {
     /** Like {@link #requestPoll}, after input that changed nothing in the Raft group. */
     public void requestProposal() {
         pipeline.requestProposal(indexInHost);
+    }
+
+    void requestReplication() {
+        pipeline.requestReplication(indexInHost);
     }
 
     int getGroup() {
@@ -203,7 +197,7 @@ public final class Replica implements ApplyScheduler.Backlog {
             return;
         }
         while (hasCommittedEntries()) {
-            raftGroup.applyEntries(maxRoundBytes);
+            raftGroup.applyEntries(node.getSettings().scaleSize(REPLAY_STEP_BYTES, 1));
             host.getHistoryExecutor().runPendingTasks();
         }
         raftGroup.trimRetainedEntries(raftSettings.retainedBytes());
@@ -246,8 +240,8 @@ public final class Replica implements ApplyScheduler.Backlog {
         if (raftGroup.getLeaderId() != publishedLeaderId) {
             publishStatus();
         }
-        if (appliesInBackground && isFollowing()) {
-            backgroundApplier.startBatchIfBehind(getUnappliedBytes() > maxRoundBytes, nowNanos);
+        if (appliesInBackground()) {
+            deadlineNanos = Math.min(deadlineNanos, backgroundApplier.poll(nowNanos));
         }
         scheduleCommittedEntries();
         return deadlineNanos;
@@ -277,20 +271,19 @@ public final class Replica implements ApplyScheduler.Backlog {
     }
 
     @Override
-    public int applyDeferredEntries(int budgetBytes) {
-        if (!leader && !isFollowing() && hasCommittedEntries()) {
+    public void applyCommittedEntries(int stepBytes) {
+        if (!leader && !isFollowing()) {
             // A new leader starts to serve once it has applied the entries of earlier terms.
-            pipeline.requestReplication(indexInHost);
+            requestReplication();
         }
         if (!hasEntriesForLoop()) {
-            return 0;
+            return;
         }
-        long previousAppliedBytes = appliedBytes;
-        if (raftGroup.applyEntries(budgetBytes)) {
-            return budgetBytes;
+        if (backgroundApplier.hasOpenBatch()) {
+            backgroundApplier.continueBatch(stepBytes);
+        } else {
+            raftGroup.applyEntries(stepBytes);
         }
-        backgroundApplier.markCaughtUp();
-        return (int) (appliedBytes - previousAppliedBytes);
     }
 
     void runMaintenance(boolean nodeHealthy) {
@@ -393,23 +386,21 @@ public final class Replica implements ApplyScheduler.Backlog {
         return leaderId != RaftGroup.NO_NODE && leaderId != node.getNodeId();
     }
 
+    private boolean appliesInBackground() {
+        return group != Topology.CONTROL_GROUP && isFollowing();
+    }
+
     private boolean hasEntriesForLoop() {
-        return hasCommittedEntries()
-                && (!isApplyingInBackground()
-                        || !isFollowing()
-                        || (getUnappliedBytes() > (long) TAKEOVER_FACTOR * maxRoundBytes
-                                && !backgroundApplier.isRunning()));
+        return appliesInBackground()
+                ? backgroundApplier.hasOverdueBatch()
+                : hasCommittedEntries() || backgroundApplier.hasOpenBatch();
     }
 
     private void scheduleCommittedEntries() {
-        if (!hasEntriesForLoop()) {
-            return;
-        }
-        if (!isFollowing()) {
+        if (hasEntriesForLoop()) {
             // Without a serving leader, every client of the shard awaits these entries.
-            pipeline.getApplyScheduler().scheduleReplica(indexInHost, !leader || awaitedEntries.hasCommittedEntry());
-        } else if (raftGroup.getUnappliedBytes() > maxRoundBytes) {
-            pipeline.getApplyScheduler().scheduleReplica(indexInHost, /* awaited= */ false);
+            boolean awaited = leader ? awaitedEntries.hasCommittedEntry() : !isFollowing();
+            pipeline.getApplyScheduler().scheduleReplica(indexInHost, awaited);
         }
     }
 

@@ -34,7 +34,6 @@ public final class ReplicaHost implements Loop {
 
     private static final long DISK_HANG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_TRANSFER_COUNT = 4;
-    private static final int MAX_BACKGROUND_BATCH_COUNT = 8;
 
     /** The time after {@link NodeContext#beginShutdown} within which a responsive loop sends its last Raft messages. */
     public static final Duration SHUTDOWN_DELAY = Duration.ofNanos(2 * MAINTENANCE_INTERVAL_NANOS);
@@ -62,7 +61,6 @@ public final class ReplicaHost implements Loop {
     private long durablePosition;
     private long diskProgressNanos;
     private long nextMaintenanceNanos;
-    private int backgroundBatchCount;
     private int statusPhase;
     private int drainedReplicaCount;
 
@@ -140,15 +138,6 @@ public final class ReplicaHost implements Loop {
     /** Returns whether another replica may start to fetch a snapshot. The limit paces the rebuild of a whole node. */
     boolean hasTransferCapacity() {
         return replicas.stream().filter(Replica::isFetchingSnapshot).count() < MAX_TRANSFER_COUNT;
-    }
-
-    /** Few batches may be queued, because the loop cannot apply a replica's entries while it has one. */
-    boolean hasBackgroundCapacity() {
-        return backgroundBatchCount < node.getSettings().scaleSize(MAX_BACKGROUND_BATCH_COUNT, 1);
-    }
-
-    void addBackgroundBatches(int delta) {
-        backgroundBatchCount += delta;
     }
 
     TransferThrottle getTransferThrottle() {

@@ -26,9 +26,7 @@ public interface LoopContext {
     }
 
     /** Returns the executor on which followers apply their entries. */
-    default BackgroundExecutor getApplyExecutor() {
-        return getBackgroundExecutor();
-    }
+    ApplyExecutor getApplyExecutor();
 
     RandomGenerator getRandom();
 

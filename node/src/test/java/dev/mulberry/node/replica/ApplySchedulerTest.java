@@ -4,11 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class ApplySchedulerTest {
-    private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long STEP_NANOS = 200_000;
 
     private final List<FakeReplica> replicas = new ArrayList<>();
     private final List<Integer> polledIndexes = new ArrayList<>();
@@ -17,108 +16,87 @@ class ApplySchedulerTest {
 
     @Test
     void awaitedEntriesOvertakeABurstOfImports() {
-        FakeReplica importing = addReplica(true, 50_000);
-        FakeReplica awaited = addReplica(true, 5_000);
-        scheduler.scheduleReplica(0, /* awaited= */ false);
-        scheduler.scheduleReplica(1, /* awaited= */ true);
+        FakeReplica importing = addReplica(50_000, /* awaited= */ false);
+        FakeReplica awaited = addReplica(5_000, /* awaited= */ true);
 
-        assertThat(runIteration(0)).isZero();
+        runIteration();
 
         assertThat(polledIndexes).containsExactly(1, 0);
         assertThat(awaited.unappliedBytes).isZero();
-        assertThat(importing.unappliedBytes).isBetween(49_000, 49_999);
+        assertThat(importing.unappliedBytes).isEqualTo(50_000 - 1024);
+        assertThat(scheduler.hasScheduledEntries()).isTrue();
     }
 
     @Test
-    void leadersWithImportsTakeTurnsAheadOfFollowers() {
-        addReplica(true, 50_000);
-        addReplica(true, 50_000);
-        FakeReplica follower = addReplica(false, 500);
-        scheduler.scheduleReplica(0, /* awaited= */ false);
-        scheduler.scheduleReplica(1, /* awaited= */ false);
+    void deferredReplicasTakeTurnsOfOneBatch() {
+        FakeReplica first = addReplica(100_000, /* awaited= */ false);
+        FakeReplica second = addReplica(100_000, /* awaited= */ false);
 
-        for (int count = 0; count < 4; count++) {
-            runIteration(0);
+        for (int count = 0; count < 64; count++) {
+            runIteration();
         }
 
-        assertThat(polledIndexes).containsExactly(1, 0, 1, 0);
-        assertThat(follower.unappliedBytes).isEqualTo(500);
+        assertThat(first.unappliedBytes).isEqualTo(100_000 - 32 * 1024).isEqualTo(second.unappliedBytes);
+        assertThat(polledIndexes.subList(0, 31)).containsOnly(0);
     }
 
     @Test
     void aLongPassYieldsAndReachesEveryReplicaBeforeRepeatingOne() {
         for (int index = 0; index < 3; index++) {
-            addReplica(true, 100);
-            scheduler.scheduleReplica(index, /* awaited= */ true);
+            addReplica(100, /* awaited= */ true);
         }
-        FakeReplica follower = addReplica(false, 500);
+        FakeReplica deferred = addReplica(500, /* awaited= */ false);
 
-        assertThat(runIteration(0)).isZero();
+        runIteration();
         assertThat(polledIndexes).containsExactly(0, 1);
-        assertThat(follower.unappliedBytes).isEqualTo(500);
+        assertThat(deferred.unappliedBytes).isEqualTo(500);
 
         scheduler.scheduleReplica(0, /* awaited= */ true);
-        runIteration(0);
+        runIteration();
         assertThat(scheduler.hasUnfinishedPass()).isFalse();
-        runIteration(0);
-        assertThat(polledIndexes).containsExactly(0, 1, 2, 0);
+        runIteration();
+        assertThat(polledIndexes).containsExactly(0, 1, 2, 3, 0);
+        assertThat(scheduler.hasScheduledEntries()).isFalse();
     }
 
     @Test
-    void aFollowerWaitsForTheNextRound() {
-        FakeReplica follower = addReplica(false, 500);
-        assertThat(runIteration(0)).isEqualTo(ROUND_NANOS);
-        follower.unappliedBytes = 300;
+    void theBacklogStaysBoundedWhenOtherWorkMakesIterationsLong() {
+        FakeReplica deferred = addReplica(0, /* awaited= */ false);
 
-        runIteration(ROUND_NANOS - 1);
-        assertThat(follower.unappliedBytes).isEqualTo(300);
-
-        runIteration(ROUND_NANOS);
-        assertThat(follower.unappliedBytes).isZero();
-    }
-
-    @Test
-    void theBacklogStaysBoundedWhenIterationsAreFew() {
-        FakeReplica follower = addReplica(false, 0);
-
-        for (int millis = 0; millis < 10_000; millis++) {
-            follower.unappliedBytes += 16 * 1024;
-            runIteration(TimeUnit.MILLISECONDS.toNanos(millis));
+        for (int count = 0; count < 10_000; count++) {
+            clockNanos += 5 * STEP_NANOS;
+            deferred.unappliedBytes += 10 * 1024;
+            scheduler.scheduleReplica(0, /* awaited= */ false);
+            runIteration();
         }
 
-        assertThat(follower.unappliedBytes).isLessThan(5 << 20);
+        assertThat(deferred.unappliedBytes).isLessThan(3 << 20);
     }
 
-    private long runIteration(long nowNanos) {
+    private void runIteration() {
         scheduler.applyAwaitedEntries();
-        return scheduler.applyOtherEntries(nowNanos);
+        scheduler.applyDeferredEntries();
     }
 
-    private FakeReplica addReplica(boolean leader, int unappliedBytes) {
-        replicas.add(new FakeReplica(leader, unappliedBytes));
+    private FakeReplica addReplica(int unappliedBytes, boolean awaited) {
+        scheduler.scheduleReplica(replicas.size(), awaited);
+        replicas.add(new FakeReplica(unappliedBytes));
         return replicas.getLast();
     }
 
     private void pollReplica(int index) {
         polledIndexes.add(index);
-        clockNanos += 200_000;
+        clockNanos += STEP_NANOS;
         if (replicas.get(index).unappliedBytes > 0) {
             scheduler.scheduleReplica(index, /* awaited= */ false);
         }
     }
 
     private static final class FakeReplica implements ApplyScheduler.Backlog {
-        private final boolean leader;
         private int unappliedBytes;
 
-        FakeReplica(boolean leader, int unappliedBytes) {
-            this.leader = leader;
+        FakeReplica(int unappliedBytes) {
             this.unappliedBytes = unappliedBytes;
-        }
-
-        @Override
-        public boolean isLeader() {
-            return leader;
         }
 
         @Override
@@ -127,10 +105,8 @@ class ApplySchedulerTest {
         }
 
         @Override
-        public int applyDeferredEntries(int budgetBytes) {
-            int appliedBytes = Math.min(budgetBytes, unappliedBytes);
-            unappliedBytes -= appliedBytes;
-            return appliedBytes;
+        public void applyCommittedEntries(int stepBytes) {
+            unappliedBytes -= Math.min(stepBytes, unappliedBytes);
         }
     }
 }

@@ -28,5 +28,10 @@ public record FixedLoopContext(
     }
 
     @Override
+    public ApplyExecutor getApplyExecutor() {
+        throw new UnsupportedOperationException("this context hosts no replica");
+    }
+
+    @Override
     public void wake() {}
 }

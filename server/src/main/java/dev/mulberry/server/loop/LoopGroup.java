@@ -10,6 +10,7 @@ import io.netty.channel.IoHandlerFactory;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 
 /** The loop threads of one node. Thread-safe. */
 public final class LoopGroup {
@@ -60,12 +61,15 @@ public final class LoopGroup {
         List<Integer> loopCpus = assignment.loopCpus();
         List<Integer> candidates =
                 assignment.backgroundCpus().isEmpty() ? CpuAffinity.getCurrentCpus() : assignment.backgroundCpus();
-        CpuAffinity.restrictAllThreads(
-                candidates.stream().filter(cpu -> !loopCpus.contains(cpu)).toList());
+        List<Integer> backgroundCpus =
+                candidates.stream().filter(cpu -> !loopCpus.contains(cpu)).toList();
+        CpuAffinity.restrictAllThreads(backgroundCpus);
+        List<Integer> nodeCpus =
+                Stream.concat(loopCpus.stream(), backgroundCpus.stream()).toList();
         for (int index = 0; index < loopCpus.size(); index++) {
             LoopThread thread = threads.get(index);
             int cpu = loopCpus.get(index);
-            thread.execute(() -> thread.dedicateCpu(cpu));
+            thread.execute(() -> thread.dedicateCpu(cpu, nodeCpus));
         }
     }
 

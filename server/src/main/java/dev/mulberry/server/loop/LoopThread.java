@@ -2,6 +2,7 @@ package dev.mulberry.server.loop;
 
 import dev.mulberry.clock.TimeSource;
 import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.ApplyExecutor;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.LoopRole;
@@ -70,7 +71,6 @@ public final class LoopThread implements LoopContext, Transport {
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final BackgroundQueue backgroundQueue;
     private final BackgroundQueue snapshotQueue;
-    private final BackgroundQueue applyQueue;
     private final BackgroundQueue archiveQueue;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final Queue<Runnable> pendingFlushes = new ArrayDeque<>();
@@ -78,6 +78,7 @@ public final class LoopThread implements LoopContext, Transport {
     private final LoopTracer tracer = new LoopTracer(SystemTimeSource.ORIGIN_NANOS);
     private BusyShareMeter busyShareMeter = new BusyShareMeter(List.of());
     private BusyShareMeter gatewayMeter = new BusyShareMeter(List.of());
+    private final @Nullable ApplyThread applyThread;
     private final @Nullable SenderThread sender;
     private final @Nullable InputCoalescer coalescer;
     private @Nullable Loop loop;
@@ -116,7 +117,7 @@ public final class LoopThread implements LoopContext, Transport {
         backgroundQueue = startQueue.apply("-io");
         // A loop without such work starts no thread for it.
         LoopRole role = Address.getRole(address);
-        applyQueue = backgroundApply && role == LoopRole.SHARD ? startQueue.apply("-apply") : backgroundQueue;
+        applyThread = role == LoopRole.SHARD ? new ApplyThread(name + "-apply", this::stopOnFailure) : null;
         sender = role == LoopRole.GATEWAY ? new SenderThread(name.replace("gateway", "sender")) : null;
         coalescer = role == LoopRole.GATEWAY ? new InputCoalescer() : null;
         snapshotQueue = role != LoopRole.GATEWAY ? startQueue.apply("-snapshot") : backgroundQueue;
@@ -154,8 +155,8 @@ public final class LoopThread implements LoopContext, Transport {
     }
 
     @Override
-    public BackgroundExecutor getApplyExecutor() {
-        return applyQueue;
+    public ApplyExecutor getApplyExecutor() {
+        return Objects.requireNonNull(applyThread, "only a shard loop has an apply thread");
     }
 
     @Override
@@ -286,7 +287,8 @@ public final class LoopThread implements LoopContext, Transport {
 
     /** Returns the total busy time of the loop, and of each background thread that must keep up with it. */
     Stream<LongSupplier> streamBusyNanos() {
-        return Stream.of(timings::getBusyNanos, backgroundQueue::getBusyNanos, applyQueue::getBusyNanos);
+        LongSupplier applyNanos = applyThread == null ? () -> 0 : applyThread::getBusyNanos;
+        return Stream.of(timings::getBusyNanos, backgroundQueue::getBusyNanos, applyNanos);
     }
 
     /** Call before the thread starts. */
@@ -309,10 +311,12 @@ public final class LoopThread implements LoopContext, Transport {
         thread.start();
     }
 
-    /** Moves the thread to {@code cpu}. Call on this thread. */
-    void dedicateCpu(int cpu) {
+    /** Moves the thread to {@code cpu}, and its apply thread to the idle time of {@code nodeCpus}. Call on this thread. */
+    void dedicateCpu(int cpu, List<Integer> nodeCpus) {
         if (!CpuAffinity.restrictCurrentThread(List.of(cpu))) {
             LOGGER.warn("CPU {} is not available to this process, so this loop shares the others", cpu);
+        } else if (applyThread != null) {
+            applyThread.useIdleTime(cpu, nodeCpus);
         }
     }
 
@@ -326,7 +330,9 @@ public final class LoopThread implements LoopContext, Transport {
         thread.join();
         backgroundQueue.close();
         snapshotQueue.close();
-        applyQueue.close();
+        if (applyThread != null) {
+            applyThread.stopThread();
+        }
         archiveQueue.close();
     }
 
@@ -382,6 +388,9 @@ public final class LoopThread implements LoopContext, Transport {
         for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
             task.run();
         }
+        if (applyThread != null) {
+            applyThread.runCompletions();
+        }
         recordDuration(Stage.RECEIVE, timeSource.getMonotonicNanos() - busySinceNanos);
         long deadlineNanos = getLoop().poll();
         flush();
@@ -391,6 +400,9 @@ public final class LoopThread implements LoopContext, Transport {
         boolean hasUnfinishedSends = sender != null && sender.endIteration();
 
         long nowNanos = timeSource.getMonotonicNanos();
+        if (applyThread != null) {
+            deadlineNanos = Math.min(deadlineNanos, applyThread.getDeadlineNanos(nowNanos));
+        }
         if (hasUnfinishedSends) {
             deadlineNanos = Math.min(deadlineNanos, nowNanos + SEND_CHECK_INTERVAL_NANOS);
         }

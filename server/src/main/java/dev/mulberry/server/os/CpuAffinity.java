@@ -53,7 +53,8 @@ public final class CpuAffinity {
         return arena.allocateFrom(JAVA_LONG, Arrays.copyOf(bits.toLongArray(), MAX_CPU_COUNT / Long.SIZE));
     }
 
-    private static boolean restrictThread(int threadId, List<Integer> cpus) {
+    /** Like {@link #restrictCurrentThread}, for the thread with this {@linkplain Posix#getCurrentThreadId id}. */
+    public static boolean restrictThread(int threadId, List<Integer> cpus) {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment mask = allocateMask(arena, cpus);
             return Posix.isLinux()

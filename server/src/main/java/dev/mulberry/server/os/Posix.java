@@ -21,6 +21,7 @@ public final class Posix {
 
     private static final int PRIO_PROCESS = 0;
     private static final int PR_SET_TIMERSLACK = 29;
+    private static final int SCHED_IDLE = 5;
 
     private static final Map<String, Long> SCHED_SETATTR_BY_ARCHITECTURE = Map.of("amd64", 314L, "aarch64", 274L);
     private static final int SCHED_ATTR_BYTES = 48;
@@ -49,6 +50,19 @@ public final class Posix {
 
     public static int getEffectiveUserId() {
         return callFunction("geteuid", FunctionDescriptor.of(JAVA_INT));
+    }
+
+    /** Returns the kernel's id of the current thread on Linux, and 0 elsewhere. */
+    public static int getCurrentThreadId() {
+        return isLinux() ? callFunction("gettid", FunctionDescriptor.of(JAVA_INT)) : 0;
+    }
+
+    /** Makes a thread run only on a CPU that is otherwise idle, and returns whether Linux accepted that. It cannot be undone. */
+    public static boolean setIdlePolicy(int threadId) {
+        try (Arena arena = Arena.ofConfined()) {
+            FunctionDescriptor descriptor = FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS);
+            return callFunction("sched_setscheduler", descriptor, threadId, SCHED_IDLE, arena.allocate(JAVA_INT)) == 0;
+        }
     }
 
     /** Wraps the body of a new thread, so that the thread and those that it starts yield to the loops. */

@@ -2,6 +2,7 @@ package dev.mulberry.simulator.runtime;
 
 import dev.mulberry.clock.TimeSource;
 import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.ApplyExecutor;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.Transport;
@@ -30,6 +31,7 @@ final class SimulatedLoop implements LoopContext, Transport {
     private final BackgroundExecutor backgroundExecutor;
     private final BackgroundExecutor snapshotExecutor;
     private final BackgroundExecutor archiveExecutor;
+    private final ApplyExecutor applyExecutor;
     private @Nullable Loop loop;
     private boolean isWakePending;
     private long deadlineNanos = Loop.NO_DEADLINE;
@@ -46,6 +48,7 @@ final class SimulatedLoop implements LoopContext, Transport {
         backgroundExecutor = new SimulatedExecutor(process::scheduleDiskAccess, this::addInput);
         snapshotExecutor = new SimulatedExecutor(process::scheduleDiskAccess, this::addInput);
         archiveExecutor = new SimulatedExecutor(process::scheduleArchiveAccess, this::addInput);
+        applyExecutor = new SimulatedApplyExecutor(process, scheduler, this::addInput);
     }
 
     @Override
@@ -76,6 +79,11 @@ final class SimulatedLoop implements LoopContext, Transport {
     @Override
     public BackgroundExecutor getArchiveExecutor() {
         return archiveExecutor;
+    }
+
+    @Override
+    public ApplyExecutor getApplyExecutor() {
+        return applyExecutor;
     }
 
     @Override

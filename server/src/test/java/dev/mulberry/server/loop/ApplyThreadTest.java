@@ -1,0 +1,118 @@
+package dev.mulberry.server.loop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.node.runtime.ApplyExecutor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class ApplyThreadTest {
+    private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    private final ApplyThread thread = new ApplyThread("test-apply", failure::complete);
+    private final List<String> completedNames = new ArrayList<>();
+
+    @AfterEach
+    void stopThread() throws InterruptedException {
+        thread.stopThread();
+    }
+
+    @Test
+    void jobsRunAllTheirStepsAndCompleteInOrder() {
+        AtomicInteger stepCount = new AtomicInteger();
+        submitJob("first", () -> stepCount.incrementAndGet() < 5);
+        submitJob("second", () -> stepCount.incrementAndGet() < 8);
+
+        runAllCompletions();
+
+        assertThat(stepCount).hasValue(8);
+        assertThat(completedNames).containsExactly("first", "second");
+    }
+
+    @Test
+    void revocationWaitsForTheRunningStepAndPreventsTheRest() {
+        CompletableFuture<Boolean> stepStarted = new CompletableFuture<>();
+        AtomicInteger activeStepCount = new AtomicInteger();
+        AtomicInteger finishedStepCount = new AtomicInteger();
+        ApplyExecutor.Submission endless = submitJob("endless", () -> {
+            activeStepCount.incrementAndGet();
+            stepStarted.complete(true);
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
+            finishedStepCount.incrementAndGet();
+            return activeStepCount.decrementAndGet() == 0;
+        });
+        submitJob("next", () -> false);
+        stepStarted.join();
+
+        assertThat(endless.revokeJob()).isTrue();
+
+        assertThat(activeStepCount).hasValue(0);
+        int expectedStepCount = finishedStepCount.get();
+        runAllCompletions();
+        assertThat(finishedStepCount).hasValue(expectedStepCount);
+        assertThat(completedNames).containsExactly("next");
+    }
+
+    @Test
+    void revocationOfAQueuedJobDoesNotWaitForAnotherJob() {
+        CompletableFuture<Boolean> blockedStep = new CompletableFuture<>();
+        AtomicInteger stepCount = new AtomicInteger();
+        submitJob("blocked", blockedStep::join);
+
+        assertThat(submitJob("queued", () -> stepCount.incrementAndGet() < 0).revokeJob())
+                .isTrue();
+
+        blockedStep.complete(false);
+        runAllCompletions();
+        assertThat(stepCount).hasValue(0);
+        assertThat(completedNames).containsExactly("blocked");
+    }
+
+    @Test
+    void aStepCannotRevokeItsOwnJob() {
+        CompletableFuture<ApplyExecutor.Submission> submission = new CompletableFuture<>();
+        submission.complete(submitJob("reentrant", () -> submission.join().revokeJob()));
+
+        runAllCompletions();
+
+        assertThat(completedNames).containsExactly("reentrant");
+    }
+
+    @Test
+    void anExceptionInAStepReachesTheFailureHandler() {
+        submitJob("failing", () -> {
+            throw new IllegalStateException("the step failed");
+        });
+
+        assertThat(failure.join()).hasMessage("the step failed");
+    }
+
+    private ApplyExecutor.Submission submitJob(String name, BooleanSupplier step) {
+        return thread.submitJob(new ApplyExecutor.Job() {
+            @Override
+            public boolean runStep() {
+                return step.getAsBoolean();
+            }
+
+            @Override
+            public void onCompleted() {
+                completedNames.add(name);
+            }
+        });
+    }
+
+    private void runAllCompletions() {
+        while (thread.getDeadlineNanos(0) != Long.MAX_VALUE) {
+            LockSupport.parkNanos(thread.getDeadlineNanos(0));
+            thread.runCompletions();
+        }
+    }
+}
