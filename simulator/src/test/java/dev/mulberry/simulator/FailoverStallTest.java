@@ -169,7 +169,7 @@ class FailoverStallTest {
     }
 
     private void startLoad(boolean fastFailureDetection) {
-        NodeSettings settings = new NodeSettings(1, 1, 4 << 20, 32, Duration.ZERO, false, fastFailureDetection);
+        NodeSettings settings = new NodeSettings(1, 1, 4 << 20, 32, Duration.ZERO, fastFailureDetection);
         simulation = Simulation.start(new ClusterSettings(List.of(4), 3, 4, false, settings));
         node = simulation.getNode("a1");
         runCommand("node.remove", "a4");

@@ -9,8 +9,6 @@ import java.time.Duration;
  * @param bufferScale divides the size of buffers, blocks and tables; 1 in production. The simulator uses a large power
  *     of two, so that a node starts quickly and a short run reaches every limit
  * @param historyRetention how long events stay in the history before they are archived; zero keeps them all
- * @param backgroundApply whether a background thread applies the followers' entries for which a shard loop has no idle
- *     time; see journal/decisions/pacing.md
  * @param fastFailureDetection whether a busy leader is replaced after 85 ms of silence instead of 275. That shortens the
  *     stall after a power loss or a cut by 190 ms. It is off because a stalled virtual CPU then causes elections; turn it
  *     on for dedicated machines. See journal/decisions/failure-detection.md
@@ -24,7 +22,6 @@ public record NodeSettings(
         long logBytes,
         int bufferScale,
         Duration historyRetention,
-        boolean backgroundApply,
         boolean fastFailureDetection,
         long heapBytes,
         boolean compressHistory) {
@@ -36,7 +33,6 @@ public record NodeSettings(
             long logBytes,
             int bufferScale,
             Duration historyRetention,
-            boolean backgroundApply,
             boolean fastFailureDetection) {
         this(
                 shardLoopCount,
@@ -44,14 +40,13 @@ public record NodeSettings(
                 logBytes,
                 bufferScale,
                 historyRetention,
-                backgroundApply,
                 fastFailureDetection,
                 DEFAULT_HEAP_BYTES,
                 /* compressHistory= */ false);
     }
 
     public NodeSettings(int shardLoopCount, int gatewayLoopCount, long logBytes, int bufferScale) {
-        this(shardLoopCount, gatewayLoopCount, logBytes, bufferScale, Duration.ZERO, false, false);
+        this(shardLoopCount, gatewayLoopCount, logBytes, bufferScale, Duration.ZERO, false);
     }
 
     /** Returns {@code productionSize} divided by {@link #bufferScale}, and at least {@code minimumSize}. */

@@ -78,8 +78,7 @@ final class FakeVenue implements TimeSource, Transport {
         List<Integer> nodeIds =
                 IntStream.range(0, 9).mapToObj(i -> NodeId.of(i / 3, i % 3 + 1)).toList();
         Topology topology = new Topology(3, SHARD_COUNT, 3, nodeIds);
-        NodeSettings settings =
-                new NodeSettings(1, 1, 1 << 20, BUFFER_SCALE, Duration.ZERO, false, false, heapBytes, false);
+        NodeSettings settings = new NodeSettings(1, 1, 1 << 20, BUFFER_SCALE, Duration.ZERO, false, heapBytes, false);
         for (int nodeId : nodeIds) {
             NodeContext node = new NodeContext(nodeId, topology, settings, new ClockGuard(this), createReferenceData());
             LoopContext loop = new FixedLoopContext(Address.ofGateway(nodeId, 0), this, this, gatewayExecutor, random);

@@ -146,7 +146,6 @@ final class ConfigurationReader {
                 coreCount,
                 section.getInt("shard_loops", NodeResources.getDefaultShardLoopCount(coreCount), 1, MAX_LOOP_COUNT),
                 section.getInt("gateway_loops", NodeResources.getDefaultGatewayLoopCount(coreCount), 1, MAX_LOOP_COUNT),
-                section.getBoolean("background_apply", coreCount >= NodeResources.MIN_BACKGROUND_APPLY_CORE_COUNT),
                 section.getBoolean("fast_failure_detection", false),
                 section.getBoolean("memory_holder", true),
                 heapMebibytes,

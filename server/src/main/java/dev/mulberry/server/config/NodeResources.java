@@ -15,7 +15,6 @@ public record NodeResources(
         int coreCount,
         int shardLoopCount,
         int gatewayLoopCount,
-        boolean backgroundApply,
         boolean fastFailureDetection,
         boolean memoryHolder,
         int heapMebibytes,
@@ -26,7 +25,6 @@ public record NodeResources(
         Duration maxWarmUpTime,
         List<String> extraJvmOptions) {
     static final int MAX_LOOP_COUNT = 16;
-    static final int MIN_BACKGROUND_APPLY_CORE_COUNT = 3;
 
     /** The rings of the warm-up's throwaway nodes. The JVM would otherwise limit direct memory to the size of the heap. */
     private static final int WARM_UP_DIRECT_MEBIBYTES = 1024;
@@ -68,7 +66,6 @@ public record NodeResources(
                 (long) logMebibytes << 20,
                 1,
                 historyRetention,
-                backgroundApply,
                 fastFailureDetection,
                 (long) heapMebibytes << 20,
                 compressHistory);

@@ -116,6 +116,7 @@ final class ApplyThread implements ApplyExecutor {
         }
     }
 
+    @SuppressWarnings("ThreadPriorityCheck")
     private void runNextJob() {
         SubmittedJob submitted = pendingJobs.poll();
         if (submitted == null) {

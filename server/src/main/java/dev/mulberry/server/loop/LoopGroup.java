@@ -22,7 +22,6 @@ public final class LoopGroup {
     public LoopGroup(
             int nodeId,
             LoopCounts loopCounts,
-            boolean backgroundApply,
             TimeSource timeSource,
             IoHandlerFactory ioHandlerFactory,
             FailureHandler failureHandler) {
@@ -30,7 +29,7 @@ public final class LoopGroup {
         this.loopCounts = loopCounts;
         this.failureHandler = failureHandler;
         this.threads = Arrays.stream(loopCounts.getLoopAddresses(nodeId))
-                .mapToObj(address -> new LoopThread(address, this, backgroundApply, timeSource, ioHandlerFactory))
+                .mapToObj(address -> new LoopThread(address, this, timeSource, ioHandlerFactory))
                 .toList();
     }
 

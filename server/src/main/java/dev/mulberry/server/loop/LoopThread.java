@@ -94,12 +94,7 @@ public final class LoopThread implements LoopContext, Transport {
     private volatile boolean wakeRequested;
     private volatile boolean running = true;
 
-    LoopThread(
-            int address,
-            LoopGroup group,
-            boolean backgroundApply,
-            TimeSource timeSource,
-            IoHandlerFactory ioHandlerFactory) {
+    LoopThread(int address, LoopGroup group, TimeSource timeSource, IoHandlerFactory ioHandlerFactory) {
         this.address = address;
         this.group = group;
         this.timeSource = timeSource;

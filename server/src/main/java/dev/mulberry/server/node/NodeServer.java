@@ -50,7 +50,6 @@ public final class NodeServer {
                 config.nodeId(),
                 new LoopCounts(
                         config.settings().shardLoopCount(), config.settings().gatewayLoopCount()),
-                config.settings().backgroundApply(),
                 environment.timeSource(),
                 Sockets.createIoHandlerFactory(),
                 environment.failureHandler());

@@ -93,8 +93,8 @@ public final class WarmUp {
             ClassPreloader.loadClasses();
             LibraryWarmUp.runRareBranches();
             IoUtil.delete(scratchDirectory.toFile(), false);
-            ClusterConfiguration configuration = WarmUpCluster.writeConfiguration(
-                    scratchDirectory, siteCount, resources.backgroundApply(), resources.logIoUring());
+            ClusterConfiguration configuration =
+                    WarmUpCluster.writeConfiguration(scratchDirectory, siteCount, resources.logIoUring());
             long reportCount;
             try (var _ = new LogFilter()) {
                 boolean mayOverlap = resources.heapMebibytes() >= MIN_OVERLAP_HEAP_MEBIBYTES;

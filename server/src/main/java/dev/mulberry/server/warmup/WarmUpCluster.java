@@ -65,10 +65,9 @@ final class WarmUpCluster implements PeerDirectory {
     }
 
     /** The ports in the file only have to differ: the nodes listen on ports that the operating system picks. */
-    static ClusterConfiguration writeConfiguration(
-            Path directory, int siteCount, boolean backgroundApply, boolean logIoUring) throws IOException {
+    static ClusterConfiguration writeConfiguration(Path directory, int siteCount, boolean logIoUring)
+            throws IOException {
         StringBuilder text = new StringBuilder("cluster.shard_count = 6\ndefaults.host = '" + HOST + "'\n");
-        text.append("defaults.background_apply = " + backgroundApply + "\n");
         text.append("defaults.log_io_uring = " + logIoUring + "\n");
         for (int index = 0; index < 3 * siteCount; index++) {
             String name = NodeId.formatName(NodeId.of(index / 3, index % 3 + 1));
@@ -106,13 +105,7 @@ final class WarmUpCluster implements PeerDirectory {
         SecretHash operatorHash = new SecretHash(configuration.readOperatorHash());
         for (NodeConfiguration node : configuration.nodes()) {
             NodeSettings settings = new NodeSettings(
-                    1,
-                    1,
-                    round.logBytes(),
-                    round.bufferScale(),
-                    Duration.ZERO,
-                    node.resources().backgroundApply(),
-                    /* fastFailureDetection= */ false);
+                    1, 1, round.logBytes(), round.bufferScale(), Duration.ZERO, /* fastFailureDetection= */ false);
             FileSystem fileSystem = new MemoryFileSystem();
             ContinuityRecord continuity = ContinuityRecord.createInMemory(new SplittableRandom());
             Node.bootstrap(fileSystem, continuity, node.nodeId(), SiteIdentity.UNRECORDED, getTopology(), settings);

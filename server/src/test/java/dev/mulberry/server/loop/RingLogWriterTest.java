@@ -242,12 +242,7 @@ class RingLogWriterTest {
             log = WriteAheadLog.open(new LocalFileSystem(directory), logBytes, (_, _, _, _) -> {});
             appenders = List.of(log.createAppender(commits::release), log.createAppender(commits::release));
             loops = new LoopGroup(
-                    /* nodeId= */ 0,
-                    new LoopCounts(2, 1),
-                    /* backgroundApply= */ false,
-                    new SystemTimeSource(),
-                    ioHandlerFactory,
-                    failure::complete);
+                    /* nodeId= */ 0, new LoopCounts(2, 1), new SystemTimeSource(), ioHandlerFactory, failure::complete);
             writer = new LogWriter(log, new Counters(), failure::complete);
             usesRing = writer.useIoUring(loops.getThreads().getFirst(), pathResolver);
             writer.startThread();

@@ -73,12 +73,7 @@ final class RecordingNode implements PeerDirectory {
         nodeId = cluster.getNode(name).nodeId();
         topology = cluster.topology();
         loops = new LoopGroup(
-                nodeId,
-                loopCounts,
-                /* backgroundApply= */ false,
-                new SystemTimeSource(),
-                Sockets.createIoHandlerFactory(),
-                failures::add);
+                nodeId, loopCounts, new SystemTimeSource(), Sockets.createIoHandlerFactory(), failures::add);
         NodeTls tls = NodeTls.read(cluster, cluster.getNode(name));
         InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         MemoryFileSystem disk = new MemoryFileSystem();

@@ -20,13 +20,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class WarmUpTest {
     @ParameterizedTest
-    @CsvSource({"3, false, false, false", "1, true, true, true"})
+    @CsvSource({"3, false, false", "1, true, true"})
     @Timeout(120)
     void tradesOnNineNodesInThisProcessAndStopsTheirThreads(
-            int siteCount, boolean backgroundApply, boolean mayOverlap, boolean logIoUring, @TempDir Path directory)
-            throws Exception {
-        ClusterConfiguration configuration =
-                WarmUpCluster.writeConfiguration(directory, siteCount, backgroundApply, logIoUring);
+            int siteCount, boolean mayOverlap, boolean logIoUring, @TempDir Path directory) throws Exception {
+        ClusterConfiguration configuration = WarmUpCluster.writeConfiguration(directory, siteCount, logIoUring);
 
         long reportCount = WarmUp.runRounds(configuration, new SystemTimeSource(), mayOverlap, System.nanoTime());
 

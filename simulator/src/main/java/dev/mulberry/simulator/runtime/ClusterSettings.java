@@ -21,7 +21,7 @@ public record ClusterSettings(
 
     /** A retention period of one second, and files so small that a few hundred fills are archived. */
     public static final ClusterSettings SHORT_RETENTION =
-            DEFAULT.withNodeSettings(new NodeSettings(1, 1, 128 << 10, 1024, Duration.ofSeconds(1), false, false));
+            DEFAULT.withNodeSettings(new NodeSettings(1, 1, 128 << 10, 1024, Duration.ofSeconds(1), false));
 
     public ClusterSettings withNodeCounts(Integer... newNodeCounts) {
         return new ClusterSettings(List.of(newNodeCounts), replicaCount, shardCount, hasNtp, nodeSettings);

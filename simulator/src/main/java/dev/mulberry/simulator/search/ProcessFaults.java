@@ -80,7 +80,6 @@ record ProcessFaults(Simulation simulation, RandomChoices choices) {
                 settings.logBytes(),
                 settings.bufferScale(),
                 settings.historyRetention(),
-                settings.backgroundApply(),
                 settings.fastFailureDetection()));
         return stopNodes(List.of(node), SimulatedNode::kill);
     }

@@ -83,7 +83,6 @@ public record SeedRun(
                 (128L << 10) << random.nextInt(4),
                 64 << random.nextInt(5),
                 Duration.ofSeconds(random.nextInt(8) == 0 ? 1 : 0),
-                random.nextBoolean(),
                 random.nextBoolean());
         return new ClusterSettings(
                 nodeCounts, replicaCount, random.nextInt(1, 4), random.nextInt(4) == 0, nodeSettings);

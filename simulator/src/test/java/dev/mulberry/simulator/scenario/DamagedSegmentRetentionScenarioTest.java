@@ -28,7 +28,7 @@ class DamagedSegmentRetentionScenarioTest extends Scenario {
     void archiveOnPeers() {
         startCluster(new Simulation(
                 ClusterSettings.DEFAULT.withNodeSettings(
-                        new NodeSettings(1, 1, 128 << 10, 1024, Duration.ofSeconds(10), false, false)),
+                        new NodeSettings(1, 1, 128 << 10, 1024, Duration.ofSeconds(10), false)),
                 1,
                 null));
         postOffer(connectDealer("a"), 30_000);

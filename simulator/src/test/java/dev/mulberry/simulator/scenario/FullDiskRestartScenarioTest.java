@@ -77,7 +77,7 @@ class FullDiskRestartScenarioTest extends Scenario {
 
     /** The log is large enough that the scenario's orders make no checkpoint due. */
     private static NodeSettings createSettings(Duration retention) {
-        return new NodeSettings(1, 1, 8 << 20, 1024, retention, false, false);
+        return new NodeSettings(1, 1, 8 << 20, 1024, retention, false);
     }
 
     private void fillDisks() {

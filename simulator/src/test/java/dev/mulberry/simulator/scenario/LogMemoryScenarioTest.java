@@ -28,7 +28,6 @@ class LogMemoryScenarioTest extends Scenario {
                 BUFFER_SCALE,
                 Duration.ZERO,
                 false,
-                false,
                 SCALED_HEAP_BYTES * BUFFER_SCALE,
                 false);
         startCluster(new Simulation(ClusterSettings.DEFAULT.withNodeCounts(3).withNodeSettings(settings), 1, null));

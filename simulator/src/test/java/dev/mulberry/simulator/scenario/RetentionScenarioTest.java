@@ -39,7 +39,7 @@ class RetentionScenarioTest extends Scenario {
     void eventsOfALongCutStayReadableForTheRetentionPeriodAfterTheHeal(String isolatedSite) {
         startCluster(new Simulation(
                 ClusterSettings.DEFAULT.withNodeSettings(
-                        new NodeSettings(1, 1, 128 << 10, 1024, Duration.ofSeconds(5), false, false)),
+                        new NodeSettings(1, 1, 128 << 10, 1024, Duration.ofSeconds(5), false)),
                 1,
                 null));
         postOffer(connectDealer("a"), 30_000);

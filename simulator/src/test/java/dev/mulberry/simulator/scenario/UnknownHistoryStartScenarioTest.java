@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class UnknownHistoryStartScenarioTest extends Scenario {
     private static final List<String> SURVIVOR_NAMES = List.of("a1", "a2");
     private static final ClusterSettings LONG_RETENTION = ClusterSettings.DEFAULT.withNodeSettings(
-            new NodeSettings(1, 1, 128 << 10, 1024, Duration.ofSeconds(60), false, false));
+            new NodeSettings(1, 1, 128 << 10, 1024, Duration.ofSeconds(60), false));
 
     @Test
     void majorityBecomesReadyIfRetentionCoversTheAbsentEvents() {
