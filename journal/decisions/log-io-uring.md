@@ -35,6 +35,37 @@ These are single runs on a busy 32-vCPU virtual machine, with Linux 7.3 and ext4
 
 It is the default, because it had the lower p99 and p99.9 in both pairs of runs at the peak ([pacing.md](pacing.md)).
 
+## A linked `fdatasync` instead of `O_DSYNC`: rejected
+
+The `dio` worker runs on the CPU that takes the disk's interrupts, so any other thread there delays all logs. A write that is linked to
+an `fdatasync` has its worker on CPUs that we choose. We expected that to remove most of the log's tail.
+
+A C probe ran nine writers of 12 KiB, at most 400 µs apart, on an idle 32-vCPU Zen 3 VM. Variants alternated every 0.4 s, eight times in each
+of three runs. *Durable* is the time from a uniformly distributed arrival to the end of the commit that carries it. Cores are the whole host's.
+
+| Commit | Commits/s | Durable, p50 µs | Durable after over 3 ms, % | Cores |
+|---|---|---|---|---|
+| `O_DSYNC` through io_uring, as built | 18,300-19,600 | 595-680 | 0.00-0.04 | 1.34-1.41 |
+| Linked `fdatasync`, workers on four shared CPUs | 16,700-18,700 | 707-800 | 0.01-0.12 | 1.92-2.13 |
+| Linked `fdatasync`, worker on the writer's CPU | 18,100-19,400 | 650-726 | 0.00-0.04 | 1.78-1.95 |
+| Blocking `pwrite` with `O_DSYNC` | 17,100-19,700 | 638-783 | 0.01-0.02 | 0.87-0.95 |
+| No flush, which is not durable | 20,000-20,400 | 366-396 | 0.00-0.01 | 0.94-1.02 |
+| As built, 8 KiB at most 100 µs apart | 21,000-24,800 | 545-644 | 0.00-0.06 | 1.37-1.40 |
+| As built, 20 KiB at most 800 µs apart | 10,500-10,600 | 729-778 | 0.00-0.06 | 0.81-0.86 |
+
+The link is slower and costs half a core more, and the bare disk has no tail worth removing while the interrupt CPU is left alone. The interval
+matters little either: the disk serves one flush at a time, so nine writers get about 20,000 commits/s however often they ask. Doubling the interval
+costs 0.1 ms and saves half a core. The blocking writer's figure leaves out the two wake-ups between it and a loop.
+
+**Wrong guesses.**
+
+- Without a journal, ext4 writes a file's inode in each `fdatasync` after the modification time has changed, which is 250 times a second. On another
+  VM, single writers stalled for 20 to 50 ms, and their files shared one block of the inode table. Separating the inodes changed nothing on either VM,
+  and writes without any flush stalled there too. That VM's host was overloaded.
+- Background appends of 20 or 90 MB/s seemed to delay 2 to 3% of arrivals by over 3 ms, and overwrites at most 0.1% on a quiet host. The share did not
+  depend on the rate, and equals one stall of about 10 ms per trial. Each trial began by truncating nine files, on a disk mounted with `discard`, so the
+  likely cause is [freeing blocks](../measurements/background-write-pacing.md), not appending. A block trace of 9 s of the peak had no discard.
+
 ## Limit
 
 The modification time is updated inside the submission. A file system with a journal can wait there for the disk, so a hung

@@ -36,6 +36,19 @@ gets only if `/sys/kernel/mm/transparent_hugepage/shmem_enabled` is `advise`. Un
 with huge pages did lower the median from 85 to 52 ms. For the tail, pauses and compilation mattered more. ZGC stays,
 with compact object headers and the whole heap touched at the start.
 
+### A collector without barriers, with the engine off the heap
+
+With the tables in native memory, we expected a young collection to be short, and the serial collector's compressed pointers and lack of a load
+barrier to save CPU. These are alternating runs of 5885a717 on a Zen 3 VM, 20 s at 150,000 orders/s. The young generation had 768 MiB.
+
+| Collector | The nodes' CPU, µs per request | Fill p99, ms | Safepoints over 0.5 ms |
+|---|---|---|---|
+| ZGC | 97.0, 96.7, 92.3 | 33, 31, 8.2 | None |
+| Serial | 87.9, 89.7, 89.3 | 439, infinite, 1,261 | Ten in each run, of 34 to 1,239 ms |
+
+The saving is real, at about 7%, but the first collection copies all sessions and reference data, on shared CPUs and at all nodes together.
+Pauses of that length cause elections. ZGC stays.
+
 ## The warm-up never finished
 
 The compilers used two cores throughout every run, which we had taken for deoptimization. A log showed few of those. The node had
