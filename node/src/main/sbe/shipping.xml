@@ -33,6 +33,11 @@
       <type name="limitIndex" primitiveType="int64"/>
       <ref name="flags" type="SiteFlags"/>
     </composite>
+    <enum name="Urgency" encodingType="uint8" description="What the sender of a batch asks of the receiver">
+      <validValue name="NONE" description="The import may wait for a tick">0</validValue>
+      <validValue name="IMPORT" description="An order waits for the import">1</validValue>
+      <validValue name="CONFIRM" description="Import at once, and report the commit at once. Release 0.6.0 takes it as NONE">2</validValue>
+    </enum>
   </types>
 
   <sbe:message name="Heartbeat" id="1" description="Between leaders; the record Heartbeat describes the fields">
@@ -60,12 +65,12 @@
     <field name="lastHash" id="4" type="int64" description="The running hash after the last event"/>
     <field name="importedPosition" id="6" type="int64" sinceVersion="2"
            description="The incarnation and index of the last event of the receiver's log that the sender has committed"/>
-    <field name="urgent" id="7" type="uint8" sinceVersion="2" description="1 if the import must not wait for a tick"/>
+    <field name="urgency" id="7" type="Urgency" sinceVersion="2"/>
     <field name="restrictionSequenceA" id="8" type="int32" sinceVersion="3"
            description="With the next two, the operator's changes that the receiver must apply before these events"/>
     <field name="restrictionSequenceB" id="9" type="int32" sinceVersion="3"/>
     <field name="restrictionSequenceC" id="10" type="int32" sinceVersion="3"/>
-    <data name="events" id="5" type="Bytes"/>
+    <data name="events" id="5" type="Bytes" description="Empty in the answer to CONFIRM, which release 0.6.0 ignores"/>
   </sbe:message>
 
   <sbe:message name="EarlyCancels" id="3" description="Committed cancels that the receiver's backlog still holds">

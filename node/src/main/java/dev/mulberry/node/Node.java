@@ -5,8 +5,8 @@ import dev.mulberry.node.control.ControlLoop;
 import dev.mulberry.node.control.RulesNegotiator;
 import dev.mulberry.node.control.RulesVersionFile;
 import dev.mulberry.node.control.SiteRollbackCheck;
+import dev.mulberry.node.feed.FeedLoopState;
 import dev.mulberry.node.feed.FeedService;
-import dev.mulberry.node.feed.ReadScheduler;
 import dev.mulberry.node.gateway.ClientAcceptor;
 import dev.mulberry.node.gateway.GatewayLoop;
 import dev.mulberry.node.identity.PeerAdmission;
@@ -30,6 +30,7 @@ import dev.mulberry.node.shard.Shard;
 import dev.mulberry.node.shard.ShardLoop;
 import dev.mulberry.node.shard.ShardService;
 import dev.mulberry.node.shard.TradingCounters;
+import dev.mulberry.node.shipping.ShippingCodecs;
 import dev.mulberry.node.shipping.ShippingService;
 import dev.mulberry.node.shipping.SiteLinkTable;
 import dev.mulberry.node.time.SiteReachMonitor;
@@ -195,10 +196,15 @@ public final class Node {
     }
 
     private void addShardLoop(LoopContext loop) throws IOException {
-        ReadScheduler reads = new ReadScheduler();
+        FeedLoopState feedState = new FeedLoopState();
+        ShippingCodecs shippingCodecs = new ShippingCodecs();
         loopsByAddress.put(
                 loop.getAddress(),
-                new ShardLoop(context, loop, createReplicaHost(loop), shard -> createShardServices(shard, reads)));
+                new ShardLoop(
+                        context,
+                        loop,
+                        createReplicaHost(loop),
+                        shard -> createShardServices(shard, feedState, shippingCodecs)));
     }
 
     private void addGatewayLoop(LoopContext loop) {
@@ -211,14 +217,15 @@ public final class Node {
         return new ReplicaHost(context, loop, storage, statuses);
     }
 
-    private List<ShardService> createShardServices(Shard shard, ReadScheduler reads) {
+    private List<ShardService> createShardServices(
+            Shard shard, FeedLoopState feedState, ShippingCodecs shippingCodecs) {
         List<ShardService> services = new ArrayList<>(runtime.createShardObservers(shard));
         services.add(controlLoop.createShardService(shard));
-        services.add(new FeedService(shard, reads));
+        services.add(new FeedService(shard, feedState));
         services.add(PlacementService.createShardService(shard));
         services.add(new TradingCounters(context.getCounters(), context.getSite()));
         if (context.getTopology().getSiteCount() > 1) {
-            services.add(new ShippingService(shard, siteLinks));
+            services.add(new ShippingService(shard, shippingCodecs, siteLinks));
         }
         return services;
     }

@@ -21,6 +21,10 @@ final class ChunkedBytes {
     private long firstChunkNumber;
     private long endPosition;
 
+    // The chunk of the last append, which most reads need too.
+    private UnsafeBuffer recentChunk = new UnsafeBuffer();
+    private long recentChunkNumber = -1;
+
     ChunkedBytes(int chunkBytes) {
         this.chunkBytes = chunkBytes;
         chunkShift = Integer.numberOfTrailingZeros(chunkBytes);
@@ -32,13 +36,11 @@ final class ChunkedBytes {
 
     void appendBytes(DirectBuffer source, int offset, int length) {
         for (int copied = 0; copied < length; ) {
-            UnsafeBuffer chunk = chunksByNumber.get(endPosition >> chunkShift);
-            if (chunk == null) {
-                chunk = freeChunks.isEmpty() ? new UnsafeBuffer(new byte[chunkBytes]) : freeChunks.pop();
-                chunksByNumber.put(endPosition >> chunkShift, chunk);
+            if (recentChunkNumber != endPosition >> chunkShift) {
+                openChunk(endPosition >> chunkShift);
             }
             int count = Math.min(length - copied, countContiguousBytes(endPosition));
-            chunk.putBytes(getChunkOffset(endPosition), source, offset + copied, count);
+            recentChunk.putBytes(getChunkOffset(endPosition), source, offset + copied, count);
             copied += count;
             endPosition += count;
         }
@@ -54,7 +56,8 @@ final class ChunkedBytes {
     }
 
     DirectBuffer getChunk(long position) {
-        return Objects.requireNonNull(chunksByNumber.get(position >> chunkShift));
+        long number = position >> chunkShift;
+        return number == recentChunkNumber ? recentChunk : Objects.requireNonNull(chunksByNumber.get(number));
     }
 
     int getChunkOffset(long position) {
@@ -77,5 +80,15 @@ final class ChunkedBytes {
                 freeChunks.push(chunk);
             }
         }
+    }
+
+    private void openChunk(long number) {
+        UnsafeBuffer chunk = chunksByNumber.get(number);
+        if (chunk == null) {
+            chunk = freeChunks.isEmpty() ? new UnsafeBuffer(new byte[chunkBytes]) : freeChunks.pop();
+            chunksByNumber.put(number, chunk);
+        }
+        recentChunk = chunk;
+        recentChunkNumber = number;
     }
 }

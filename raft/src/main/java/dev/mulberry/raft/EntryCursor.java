@@ -3,7 +3,6 @@ package dev.mulberry.raft;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import org.agrona.DirectBuffer;
-import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,13 +20,16 @@ final class EntryCursor {
     private static final int TYPE_OFFSET = TERM_OFFSET + Long.BYTES;
     static final int HEADER_BYTES = TYPE_OFFSET + 1;
 
+    private final UnsafeBuffer header = new UnsafeBuffer(new byte[HEADER_BYTES]);
     private DirectBuffer buffer = new UnsafeBuffer();
     private int offset;
 
-    static void writeHeader(MutableDirectBuffer header, long term, byte type, int payloadLength) {
+    /** Returns a buffer with the header of an entry, which is valid until the next call. */
+    DirectBuffer encodeHeader(long term, byte type, int payloadLength) {
         header.putInt(0, payloadLength, LITTLE_ENDIAN);
         header.putLong(TERM_OFFSET, term, LITTLE_ENDIAN);
         header.putByte(TYPE_OFFSET, type);
+        return header;
     }
 
     /** Returns whether {@code entries} holds only whole, decodable entries whose terms ascend up to {@code maxTerm}. */

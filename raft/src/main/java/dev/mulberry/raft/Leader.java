@@ -31,7 +31,7 @@ final class Leader implements Role {
     private final List<Integer> removedNodeIds = new ArrayList<>();
 
     private FollowerProgress[] followers = {};
-    private long[] voterIndexes = {};
+    private int majorityCount;
     private boolean serving;
     private boolean heartbeatDue;
     private long heartbeatDeadlineNanos;
@@ -144,7 +144,7 @@ final class Leader implements Role {
                 ampleCount += isShort ? 0 : 1;
             }
         }
-        return hasShortFollower && ampleCount < log.getConfiguration().getMajorityCount();
+        return hasShortFollower && ampleCount < majorityCount;
     }
 
     void propose(DirectBuffer command, int offset, int length) {
@@ -210,15 +210,16 @@ final class Leader implements Role {
 
     /** Commits the last entry of this term that is durable on a majority. */
     void advanceCommitIndex() {
-        int voterCount = 0;
-        voterIndexes[voterCount++] = state.persistent.getDurableIndex();
+        if (log.getCommitIndex() == log.getLastIndex()) {
+            return;
+        }
+        long ownIndex = state.persistent.getDurableIndex();
+        long majorityIndex = isDurableOnMajority(ownIndex) ? ownIndex : 0;
         for (FollowerProgress follower : followers) {
-            if (follower.isVoter()) {
-                voterIndexes[voterCount++] = follower.getMatchIndex();
+            if (follower.getMatchIndex() > majorityIndex && isDurableOnMajority(follower.getMatchIndex())) {
+                majorityIndex = follower.getMatchIndex();
             }
         }
-        Arrays.sort(voterIndexes);
-        long majorityIndex = voterIndexes[voterCount - log.getConfiguration().getMajorityCount()];
         FollowerProgress witness = findFollower(state.registration.getRequiredVoterId());
         if (witness != null) {
             majorityIndex = Math.min(majorityIndex, witness.getMatchIndex());
@@ -226,6 +227,16 @@ final class Leader implements Role {
         if (majorityIndex >= firstIndex) {
             log.advanceCommitIndex(majorityIndex);
         }
+    }
+
+    private boolean isDurableOnMajority(long index) {
+        int voterCount = state.persistent.getDurableIndex() >= index ? 1 : 0;
+        for (FollowerProgress follower : followers) {
+            if (follower.isVoter() && follower.getMatchIndex() >= index) {
+                voterCount++;
+            }
+        }
+        return voterCount >= majorityCount;
     }
 
     @Override
@@ -291,7 +302,7 @@ final class Leader implements Role {
                 return false;
             }
         }
-        return responsiveCount >= log.getConfiguration().getMajorityCount();
+        return responsiveCount >= majorityCount;
     }
 
     private long pollTransfer() {
@@ -343,6 +354,6 @@ final class Leader implements Role {
         for (FollowerProgress follower : followers) {
             follower.setVoter(configuration.isVoter(follower.nodeId));
         }
-        voterIndexes = new long[configuration.voters().size()];
+        majorityCount = configuration.getMajorityCount();
     }
 }

@@ -22,13 +22,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class MessageDispatcher {
     private final ReplicaState state;
-    private final MessageBounds frame = new MessageBounds();
-    private final EntryCursor cursor = new EntryCursor();
-    private final AppendDecoder appendDecoder = new AppendDecoder();
-    private final AcknowledgementDecoder acknowledgementDecoder = new AcknowledgementDecoder();
+    private final RaftCodecs codecs;
+    private final MessageBounds frame;
 
-    MessageDispatcher(ReplicaState state) {
+    MessageDispatcher(ReplicaState state, RaftCodecs codecs) {
         this.state = state;
+        this.codecs = codecs;
+        frame = codecs.frame;
     }
 
     boolean dispatchMessage(int senderId, DirectBuffer buffer, int offset, int length) {
@@ -36,9 +36,9 @@ final class MessageDispatcher {
         state.liveness.onMessage(senderId);
         return switch (frame.readTemplateId(buffer, offset, length)) {
             case AppendDecoder.TEMPLATE_ID ->
-                onAppend(senderId, appendDecoder.wrapAndApplyHeader(buffer, offset, header));
+                onAppend(senderId, codecs.appendDecoder.wrapAndApplyHeader(buffer, offset, header));
             case AcknowledgementDecoder.TEMPLATE_ID ->
-                onAcknowledgement(senderId, acknowledgementDecoder.wrapAndApplyHeader(buffer, offset, header));
+                onAcknowledgement(senderId, codecs.acknowledgementDecoder.wrapAndApplyHeader(buffer, offset, header));
             case RejectionDecoder.TEMPLATE_ID ->
                 onRejection(senderId, new RejectionDecoder().wrapAndApplyHeader(buffer, offset, header));
             case VoteRequestDecoder.TEMPLATE_ID ->
@@ -64,7 +64,7 @@ final class MessageDispatcher {
 
     private boolean onAppend(int senderId, AppendDecoder append) {
         DirectBuffer entries = frame.getPayload();
-        if (!cursor.isWellFormed(append.previousIndex(), append.previousTerm(), entries, append.term())) {
+        if (!codecs.cursor.isWellFormed(append.previousIndex(), append.previousTerm(), entries, append.term())) {
             return false;
         }
         if (!state.registration.admitRequest(senderId)) {

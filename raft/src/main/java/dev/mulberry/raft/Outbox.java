@@ -18,18 +18,21 @@ import org.jspecify.annotations.Nullable;
 /** Builds each message from the replica's current state and hands it to the host. */
 final class Outbox {
     private final ReplicaState state;
-    private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
-    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
-    private final AppendEncoder append = new AppendEncoder();
-    private final AcknowledgementEncoder acknowledgement = new AcknowledgementEncoder();
+    private final RaftCodecs codecs;
+    private final ExpandableArrayBuffer buffer;
+    private final MessageHeaderEncoder header;
 
-    Outbox(ReplicaState state) {
+    Outbox(ReplicaState state, RaftCodecs codecs) {
         this.state = state;
+        this.codecs = codecs;
+        buffer = codecs.output;
+        header = codecs.header;
     }
 
     /** Sends the entries after {@code previousIndex}, through {@code endIndex}. */
     void sendAppend(int nodeId, long previousIndex, long endIndex) {
         RaftLog log = state.log;
+        AppendEncoder append = codecs.appendEncoder;
         append.wrapAndApplyHeader(buffer, 0, header)
                 .term(state.persistent.getTerm())
                 .nonce(state.fence.getNonce())
@@ -46,6 +49,7 @@ final class Outbox {
     }
 
     void sendAcknowledgement(int nodeId, long nonce, long receivedIndex, long durableIndex) {
+        AcknowledgementEncoder acknowledgement = codecs.acknowledgementEncoder;
         acknowledgement
                 .wrapAndApplyHeader(buffer, 0, header)
                 .term(state.persistent.getTerm())

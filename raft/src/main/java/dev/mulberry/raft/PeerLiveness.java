@@ -1,6 +1,8 @@
 package dev.mulberry.raft;
 
-import org.agrona.collections.Long2LongHashMap;
+import static dev.mulberry.raft.PeerTable.NEVER;
+
+import dev.mulberry.raft.PeerTable.Peer;
 
 /** Guesses from a replica's messages and connection resets whether a peer is down. No guess affects safety. */
 final class PeerLiveness {
@@ -13,24 +15,20 @@ final class PeerLiveness {
     /** The time, in election timeouts, within which a leader registers after a reset that its follower saw too. */
     private static final int REGISTRATION_TIMEOUT_COUNT = 8;
 
-    private static final long NEVER = Long.MIN_VALUE;
-
     private final ReplicaState state;
-    private final Long2LongHashMap heardNanosByNodeId = new Long2LongHashMap(NEVER);
-    private final Long2LongHashMap crashNanosByNodeId = new Long2LongHashMap(NEVER);
+    private final PeerTable peers;
 
-    /** Resets that this replica saw while it did not lead, and so did not expect to hear the peer. */
-    private final Long2LongHashMap resetNanosByNodeId = new Long2LongHashMap(NEVER);
-
-    PeerLiveness(ReplicaState state) {
+    PeerLiveness(ReplicaState state, PeerTable peers) {
         this.state = state;
+        this.peers = peers;
     }
 
     void onMessage(int senderId) {
-        heardNanosByNodeId.put(senderId, state.nowNanos);
+        Peer sender = peers.getPeer(senderId);
+        sender.heardNanos = state.nowNanos;
         // The last messages of a process can arrive just after the reset of its connection.
-        if (crashNanosByNodeId.get(senderId) < state.nowNanos - state.settings.heartbeatIntervalNanos()) {
-            crashNanosByNodeId.remove(senderId);
+        if (sender.crashNanos < state.nowNanos - state.settings.heartbeatIntervalNanos()) {
+            sender.crashNanos = NEVER;
         }
     }
 
@@ -39,21 +37,21 @@ final class PeerLiveness {
         if (wasHeardWithin(nodeId, 1)) {
             markCrashed(nodeId);
         } else if (!(state.getRole() instanceof Leader)) {
-            resetNanosByNodeId.put(nodeId, state.nowNanos);
+            peers.getPeer(nodeId).resetNanos = state.nowNanos;
         }
     }
 
     void markCrashed(int nodeId) {
-        crashNanosByNodeId.put(nodeId, state.nowNanos);
+        peers.getPeer(nodeId).crashNanos = state.nowNanos;
     }
 
     boolean hasCrashed(int nodeId) {
-        return crashNanosByNodeId.containsKey(nodeId);
+        return peers.getPeer(nodeId).crashNanos != NEVER;
     }
 
     /** Returns the time of the last message from {@code nodeId}, or {@code Long.MIN_VALUE}. */
     long getHeardNanos(int nodeId) {
-        return heardNanosByNodeId.get(nodeId);
+        return peers.getPeer(nodeId).heardNanos;
     }
 
     boolean isSilent(int nodeId) {
@@ -70,7 +68,7 @@ final class PeerLiveness {
     }
 
     private boolean wasResetShortlyBefore(int nodeId, long timeNanos) {
-        long resetNanos = resetNanosByNodeId.get(nodeId);
+        long resetNanos = peers.getPeer(nodeId).resetNanos;
         return resetNanos > getHeardNanos(nodeId)
                 && resetNanos > timeNanos - REGISTRATION_TIMEOUT_COUNT * state.settings.electionTimeoutNanos();
     }

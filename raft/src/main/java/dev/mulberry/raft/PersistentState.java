@@ -6,11 +6,8 @@ import dev.mulberry.raft.codec.HardStateRecordDecoder;
 import dev.mulberry.raft.codec.HardStateRecordEncoder;
 import dev.mulberry.raft.codec.LossRecordDecoder;
 import dev.mulberry.raft.codec.LossRecordEncoder;
-import dev.mulberry.raft.codec.MessageHeaderEncoder;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
-import org.agrona.ExpandableArrayBuffer;
-import org.agrona.collections.LongArrayQueue;
 
 /**
  * Writes the hard state (term, vote, removal and loss of the log) and the log's entries to the write-ahead log, tracks what is durable,
@@ -27,12 +24,8 @@ final class PersistentState {
     private final RaftHost host;
     private final RaftLog log;
     private final int maxBatchBytes;
-    private final RecordEncoder encoder = new RecordEncoder();
-    private final MessageBounds frame = new MessageBounds();
-    private final EntryCursor cursor = new EntryCursor();
-
-    /** The position and then the last index of each record that is not yet durable; at most a pair for each entry. */
-    private final LongArrayQueue pendingWrites = new LongArrayQueue();
+    private final RaftCodecs codecs;
+    private final PendingWrites pendingWrites = new PendingWrites();
 
     private long term;
     private int votedFor = RaftGroup.NO_NODE;
@@ -44,7 +37,8 @@ final class PersistentState {
     private long writtenIndex;
     private long durableIndex;
 
-    PersistentState(RaftHost host, RaftLog log, int maxBatchBytes) {
+    PersistentState(RaftHost host, RaftLog log, RaftCodecs codecs, int maxBatchBytes) {
+        this.codecs = codecs;
         this.host = host;
         this.log = log;
         this.maxBatchBytes = maxBatchBytes;
@@ -52,18 +46,18 @@ final class PersistentState {
     }
 
     static byte[] createBootstrapRecord(Configuration configuration) {
-        RaftLog log = new RaftLog(RaftSettings.MIN_CHUNK_BYTES, SnapshotMetadata.EMPTY);
+        RaftCodecs codecs = new RaftCodecs();
+        RaftLog log = new RaftLog(RaftSettings.MIN_CHUNK_BYTES, codecs.cursor, SnapshotMetadata.EMPTY);
         log.appendConfiguration(BOOTSTRAP_TERM, configuration);
         log.advanceCommitIndex(1);
-        RecordEncoder encoder = new RecordEncoder();
-        int length = encoder.encodeEntries(log, 0, 1);
-        return Arrays.copyOf(encoder.buffer.byteArray(), length);
+        int length = encodeEntries(codecs, log, 0, 1);
+        return Arrays.copyOf(codecs.output.byteArray(), length);
     }
 
     static byte[] createLossRecord() {
-        RecordEncoder encoder = new RecordEncoder();
-        int length = encoder.encodeLoss(true);
-        return Arrays.copyOf(encoder.buffer.byteArray(), length);
+        RaftCodecs codecs = new RaftCodecs();
+        int length = encodeLoss(codecs, /* lost= */ true);
+        return Arrays.copyOf(codecs.output.byteArray(), length);
     }
 
     boolean isLogLost() {
@@ -163,10 +157,9 @@ final class PersistentState {
                 return false;
             }
             long endIndex = log.findBatchEnd(writtenIndex, log.getLastIndex(), maxBatchBytes);
-            long position = writeRecord(encoder.encodeEntries(log, writtenIndex, endIndex));
+            long position = writeRecord(encodeEntries(codecs, log, writtenIndex, endIndex));
             writtenIndex = endIndex;
-            pendingWrites.addLong(position);
-            pendingWrites.addLong(endIndex);
+            pendingWrites.addWrite(position, endIndex);
         }
         return true;
     }
@@ -176,17 +169,14 @@ final class PersistentState {
         writeHardState();
         for (long previousIndex = index; previousIndex < writtenIndex; ) {
             long endIndex = log.findBatchEnd(previousIndex, writtenIndex, maxBatchBytes);
-            writeRecord(encoder.encodeEntries(log, previousIndex, endIndex));
+            writeRecord(encodeEntries(codecs, log, previousIndex, endIndex));
             previousIndex = endIndex;
         }
     }
 
     void onDurable(long position) {
         durablePosition = Math.max(durablePosition, position);
-        while (!pendingWrites.isEmpty() && pendingWrites.peekLong() <= durablePosition) {
-            pendingWrites.pollLong();
-            durableIndex = Math.max(durableIndex, pendingWrites.pollLong());
-        }
+        durableIndex = Math.max(durableIndex, pendingWrites.removeWritesThrough(durablePosition));
     }
 
     /**
@@ -194,6 +184,7 @@ final class PersistentState {
      * were superseded by the snapshot, or they follow damage and the leader sends them again.
      */
     boolean replayRecord(DirectBuffer record, int offset, int length) {
+        MessageBounds frame = codecs.frame;
         return switch (frame.readTemplateId(record, offset, length)) {
             case HardStateRecordDecoder.TEMPLATE_ID ->
                 replayHardState(new HardStateRecordDecoder().wrapAndApplyHeader(record, offset, frame.header));
@@ -212,7 +203,7 @@ final class PersistentState {
     }
 
     private boolean replayHardState(HardStateRecordDecoder record) {
-        DirectBuffer payload = frame.getPayload();
+        DirectBuffer payload = codecs.frame.getPayload();
         SnapshotMetadata recordedRemoval = SnapshotMetadata.decodeOrNull(payload, 0, payload.capacity());
         if (recordedRemoval == null) {
             return false;
@@ -226,10 +217,11 @@ final class PersistentState {
     }
 
     private boolean replayEntries(EntriesRecordDecoder record) {
-        if (!cursor.isWellFormed(record.previousIndex(), record.previousTerm(), frame.getPayload(), Long.MAX_VALUE)) {
+        DirectBuffer entries = codecs.frame.getPayload();
+        if (!codecs.cursor.isWellFormed(record.previousIndex(), record.previousTerm(), entries, Long.MAX_VALUE)) {
             return false;
         }
-        long endIndex = log.mergeEntries(record.previousIndex(), record.previousTerm(), frame.getPayload());
+        long endIndex = log.mergeEntries(record.previousIndex(), record.previousTerm(), entries);
         log.advanceCommitIndex(Math.min(record.commitIndex(), endIndex));
         markLogReplayed();
         return true;
@@ -250,53 +242,41 @@ final class PersistentState {
         }
         writtenIndex = index;
         durableIndex = Math.min(durableIndex, index);
-        for (int remaining = pendingWrites.size(); remaining > 0; remaining -= 2) {
-            pendingWrites.addLong(pendingWrites.pollLong());
-            pendingWrites.addLong(Math.min(pendingWrites.pollLong(), index));
-        }
+        pendingWrites.limitIndexes(index);
     }
 
     private long writeHardState() {
         if (logLost || writtenLogLost) {
-            writeRecord(encoder.encodeLoss(logLost));
+            writeRecord(encodeLoss(codecs, logLost));
             writtenLogLost = logLost;
         }
-        return writeRecord(encoder.encodeHardState(term, votedFor, removal));
+        byte[] removalBytes = removal.toBytes();
+        return writeRecord(new HardStateRecordEncoder()
+                .wrapAndApplyHeader(codecs.output, 0, codecs.header)
+                .term(term)
+                .votedFor(votedFor)
+                .putRemoval(removalBytes, 0, removalBytes.length)
+                .limit());
     }
 
     private long writeRecord(int length) {
-        return host.persist(encoder.buffer, 0, length);
+        return host.persist(codecs.output, 0, length);
     }
 
-    /** Encodes one record at a time into {@link #buffer}. Each method returns the record's length. */
-    private static final class RecordEncoder {
-        final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
-        private final MessageHeaderEncoder header = new MessageHeaderEncoder();
-        private final EntriesRecordEncoder entries = new EntriesRecordEncoder();
+    /** Encodes a record into the output of {@code codecs}, and returns its length. */
+    private static int encodeEntries(RaftCodecs codecs, RaftLog log, long previousIndex, long endIndex) {
+        EntriesRecordEncoder record = codecs.entriesEncoder
+                .wrapAndApplyHeader(codecs.output, 0, codecs.header)
+                .previousIndex(previousIndex)
+                .previousTerm(log.getTerm(previousIndex))
+                .commitIndex(log.getCommitIndex());
+        return log.copyBatch(previousIndex, endIndex, codecs.output, record.limit());
+    }
 
-        int encodeEntries(RaftLog log, long previousIndex, long endIndex) {
-            entries.wrapAndApplyHeader(buffer, 0, header)
-                    .previousIndex(previousIndex)
-                    .previousTerm(log.getTerm(previousIndex))
-                    .commitIndex(log.getCommitIndex());
-            return log.copyBatch(previousIndex, endIndex, buffer, entries.limit());
-        }
-
-        int encodeLoss(boolean lost) {
-            return new LossRecordEncoder()
-                    .wrapAndApplyHeader(buffer, 0, header)
-                    .lost((short) (lost ? 1 : 0))
-                    .limit();
-        }
-
-        int encodeHardState(long term, int votedFor, SnapshotMetadata removal) {
-            byte[] removalBytes = removal.toBytes();
-            return new HardStateRecordEncoder()
-                    .wrapAndApplyHeader(buffer, 0, header)
-                    .term(term)
-                    .votedFor(votedFor)
-                    .putRemoval(removalBytes, 0, removalBytes.length)
-                    .limit();
-        }
+    private static int encodeLoss(RaftCodecs codecs, boolean lost) {
+        return new LossRecordEncoder()
+                .wrapAndApplyHeader(codecs.output, 0, codecs.header)
+                .lost((short) (lost ? 1 : 0))
+                .limit();
     }
 }

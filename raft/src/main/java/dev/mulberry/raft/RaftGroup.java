@@ -27,12 +27,17 @@ public final class RaftGroup {
 
     /**
      * Creates a replica whose state machine holds {@code snapshot}, which is {@link SnapshotMetadata#EMPTY} if there is
-     * none. {@code random} must not repeat the sequence of an earlier start.
+     * none. {@code random} must not repeat the sequence of an earlier start. The groups of one thread may share {@code codecs}.
      */
     public RaftGroup(
-            int nodeId, RaftSettings settings, RaftHost host, RandomGenerator random, SnapshotMetadata snapshot) {
-        state = new ReplicaState(nodeId, settings, host, random, snapshot);
-        dispatcher = new MessageDispatcher(state);
+            int nodeId,
+            RaftSettings settings,
+            RaftCodecs codecs,
+            RaftHost host,
+            RandomGenerator random,
+            SnapshotMetadata snapshot) {
+        state = new ReplicaState(nodeId, settings, codecs, host, random, snapshot);
+        dispatcher = new MessageDispatcher(state, codecs);
     }
 
     /** Returns the record that creates a group. Write it once to the log of each voter, with the same voter order. */
@@ -280,13 +285,16 @@ public final class RaftGroup {
     /** Returns the size of the entries that wait to be applied or persisted. The proposer must keep it bounded. */
     public long getUnappliedBytes() {
         long heldBytes = state.getRole() instanceof Leader leader ? leader.getHeldBytes() : 0;
-        long finishedIndex = Math.min(getAppliedIndex(), state.persistent.getWrittenIndex());
-        return heldBytes + state.log.countBytes(finishedIndex, state.log.getLastIndex());
+        long writtenIndex = state.persistent.getWrittenIndex();
+        return heldBytes
+                + (writtenIndex < getAppliedIndex()
+                        ? state.log.countBytes(writtenIndex, getLastIndex())
+                        : state.log.countUnappliedBytes(getLastIndex()));
     }
 
     /** Returns the size of the applied entries that are still in memory, for followers that lag. */
     public long getRetainedBytes() {
-        return state.log.countBytes(state.log.getBaseIndex(), getAppliedIndex());
+        return state.log.getRetainedBytes();
     }
 
     /** Discards all but about {@code maxBytes} of the applied entries. A follower that needs them fetches a snapshot. */

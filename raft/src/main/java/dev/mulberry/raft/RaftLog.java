@@ -22,29 +22,38 @@ final class RaftLog {
 
     private static final int INITIAL_SLOT_COUNT = 16;
 
+    // The words of a slot.
+    private static final int TERM = 0;
+    private static final int END_POSITION = 1;
+    private static final int SLOT_WORDS = 2;
+
     private final ChunkedBytes bytes;
-    private final UnsafeBuffer header = new UnsafeBuffer(new byte[EntryCursor.HEADER_BYTES]);
     private final ExpandableArrayBuffer splitEntry = new ExpandableArrayBuffer();
 
     /** Has the class of a chunk, so that the state machine's decoders are compiled for one class. */
     private final UnsafeBuffer splitEntryView = new UnsafeBuffer();
 
-    private final EntryCursor cursor = new EntryCursor();
+    private final EntryCursor cursor;
 
     /** The configuration in effect at the base, then each later configuration entry. */
     private final List<SnapshotMetadata> configurations = new ArrayList<>();
 
-    // Rings with a slot for each index from the base through the last.
-    private long[] terms = new long[INITIAL_SLOT_COUNT];
-    private long[] endPositions = new long[INITIAL_SLOT_COUNT];
+    /** A ring with a slot for each index from the base through the last. */
+    private long[] slots = new long[INITIAL_SLOT_COUNT * SLOT_WORDS];
 
     private long baseIndex;
     private long appliedIndex;
     private long commitIndex;
     private long lastIndex;
 
-    RaftLog(int chunkBytes, SnapshotMetadata base) {
+    // Copies from the slots of baseIndex and appliedIndex, which are too old to be in the processor's cache.
+    private long basePosition;
+    private long appliedPosition;
+
+    /** {@code cursor} may be shared with other logs of this thread. */
+    RaftLog(int chunkBytes, EntryCursor cursor, SnapshotMetadata base) {
         bytes = new ChunkedBytes(chunkBytes);
+        this.cursor = cursor;
         resetTo(base);
     }
 
@@ -65,7 +74,7 @@ final class RaftLog {
     }
 
     long getTerm(long index) {
-        return terms[getSlot(index)];
+        return readSlot(index, TERM);
     }
 
     EntryId getPosition(long index) {
@@ -99,15 +108,25 @@ final class RaftLog {
         return getEndPosition(endIndex) - getEndPosition(previousIndex);
     }
 
+    /** Returns the size of the entries after the applied index, through {@code endIndex}. */
+    long countUnappliedBytes(long endIndex) {
+        return (endIndex == lastIndex ? bytes.getEndPosition() : getEndPosition(endIndex)) - appliedPosition;
+    }
+
+    /** Returns the size of the applied entries. */
+    long getRetainedBytes() {
+        return appliedPosition - basePosition;
+    }
+
     /** Returns the last index of a batch after {@code previousIndex} that has one entry or fits {@code maxBytes}. */
     long findBatchEnd(long previousIndex, long maxIndex, int maxBytes) {
         return Math.max(
-                previousIndex + 1, findLastAtMost(endPositions, getEndPosition(previousIndex) + maxBytes, maxIndex));
+                previousIndex + 1, findLastAtMost(END_POSITION, getEndPosition(previousIndex) + maxBytes, maxIndex));
     }
 
     /** Returns the last index up to {@code maxIndex} that is before the base or whose term is at most {@code maxTerm}. */
     long findPossibleMatch(long maxIndex, long maxTerm) {
-        return maxIndex < baseIndex ? maxIndex : findLastAtMost(terms, maxTerm, Math.min(maxIndex, lastIndex));
+        return maxIndex < baseIndex ? maxIndex : findLastAtMost(TERM, maxTerm, Math.min(maxIndex, lastIndex));
     }
 
     /** Writes a batch as an SBE variable-length field at {@code offset}, and returns the offset after it. */
@@ -196,6 +215,7 @@ final class RaftLog {
                 announcedIndex = announceCommands(host, endIndex);
             }
             moveCursorTo(++appliedIndex);
+            appliedPosition = getEndPosition(appliedIndex);
             if (cursor.isCommand()) {
                 host.apply(appliedIndex, cursor.getBuffer(), cursor.getPayloadOffset(), cursor.getPayloadLength());
             }
@@ -228,13 +248,14 @@ final class RaftLog {
 
     /** Returns the highest base index that keeps at least {@code byteCount} of the applied entries. */
     long findBaseRetaining(int byteCount) {
-        return Math.max(
-                baseIndex, findLastAtMost(endPositions, getEndPosition(appliedIndex) - byteCount, appliedIndex));
+        return Math.max(baseIndex, findLastAtMost(END_POSITION, appliedPosition - byteCount, appliedIndex));
     }
 
     /** Discards the entries through {@code index}, whose effects the state machine holds. */
     void discardThrough(long index) {
-        bytes.discardBefore(getEndPosition(index));
+        basePosition = getEndPosition(index);
+        appliedPosition = Math.max(appliedPosition, basePosition);
+        bytes.discardBefore(basePosition);
         while (configurations.size() > 1 && configurations.get(1).index() <= index) {
             configurations.removeFirst();
         }
@@ -245,7 +266,9 @@ final class RaftLog {
 
     /** Discards every entry and continues after {@code base}. */
     void resetTo(SnapshotMetadata base) {
-        bytes.discardBefore(bytes.getEndPosition());
+        basePosition = bytes.getEndPosition();
+        appliedPosition = basePosition;
+        bytes.discardBefore(basePosition);
         configurations.clear();
         configurations.add(base);
         baseIndex = base.index();
@@ -256,12 +279,10 @@ final class RaftLog {
     }
 
     private void appendEntry(long term, byte type, DirectBuffer payload, int offset, int length) {
-        if (lastIndex - baseIndex + 1 == terms.length) {
-            terms = doubleRing(terms);
-            endPositions = doubleRing(endPositions);
+        if ((lastIndex - baseIndex + 1) * SLOT_WORDS == slots.length) {
+            slots = doubleRing(slots);
         }
-        EntryCursor.writeHeader(header, term, type, length);
-        bytes.appendBytes(header, 0, EntryCursor.HEADER_BYTES);
+        bytes.appendBytes(cursor.encodeHeader(term, type, length), 0, EntryCursor.HEADER_BYTES);
         bytes.appendBytes(payload, offset, length);
         lastIndex++;
         fillLastSlot(term);
@@ -269,8 +290,8 @@ final class RaftLog {
 
     private void fillLastSlot(long term) {
         int slot = getSlot(lastIndex);
-        terms[slot] = term;
-        endPositions[slot] = bytes.getEndPosition();
+        slots[slot + TERM] = term;
+        slots[slot + END_POSITION] = bytes.getEndPosition();
     }
 
     private void truncateAfter(long index) {
@@ -281,16 +302,16 @@ final class RaftLog {
         }
     }
 
-    /** Searches an ascending ring up to {@code maxIndex}. Returns {@code baseIndex - 1} if all exceed {@code limit}. */
-    private long findLastAtMost(long[] ring, long limit, long maxIndex) {
-        if (ring[getSlot(maxIndex)] <= limit) {
+    /** Searches one ascending {@code word} of the slots up to {@code maxIndex}. Returns {@code baseIndex - 1} if all exceed {@code limit}. */
+    private long findLastAtMost(int word, long limit, long maxIndex) {
+        if (readSlot(maxIndex, word) <= limit) {
             return maxIndex;
         }
         long low = baseIndex - 1;
         long high = maxIndex;
         while (high - low > 1) {
             long middle = low + (high - low) / 2;
-            if (ring[getSlot(middle)] <= limit) {
+            if (readSlot(middle, word) <= limit) {
                 low = middle;
             } else {
                 high = middle;
@@ -300,14 +321,22 @@ final class RaftLog {
     }
 
     private long getEndPosition(long index) {
-        return endPositions[getSlot(index)];
+        return readSlot(index, END_POSITION);
+    }
+
+    private long readSlot(long index, int word) {
+        return slots[getSlot(index) + word];
     }
 
     private int getSlot(long index) {
         if (index < baseIndex || index > lastIndex) {
-            throw new IllegalStateException("index " + index + " is outside the log " + baseIndex + ".." + lastIndex);
+            throw createRangeError(index);
         }
-        return (int) (index & (terms.length - 1));
+        return (int) (index * SLOT_WORDS) & (slots.length - 1);
+    }
+
+    private IllegalStateException createRangeError(long index) {
+        return new IllegalStateException("index " + index + " is outside the log " + baseIndex + ".." + lastIndex);
     }
 
     /** With both halves equal to the old ring, every index finds its value under the wider mask. */

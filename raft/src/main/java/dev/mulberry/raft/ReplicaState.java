@@ -14,7 +14,7 @@ final class ReplicaState {
     final PersistentState persistent;
     final RecoveryState recovery;
     final RestartFence fence;
-    final PeerLiveness liveness = new PeerLiveness(this);
+    final PeerLiveness liveness;
     final WitnessRegistration registration = new WitnessRegistration(this);
     final WitnessRegistry registry = new WitnessRegistry(this);
     final Outbox outbox;
@@ -30,16 +30,24 @@ final class ReplicaState {
     DiskSpace diskSpace = DiskSpace.SUFFICIENT;
     private Role role;
 
-    ReplicaState(int nodeId, RaftSettings settings, RaftHost host, RandomGenerator random, SnapshotMetadata snapshot) {
+    ReplicaState(
+            int nodeId,
+            RaftSettings settings,
+            RaftCodecs codecs,
+            RaftHost host,
+            RandomGenerator random,
+            SnapshotMetadata snapshot) {
         this.nodeId = nodeId;
         this.settings = settings;
         this.host = host;
         this.random = random;
-        log = new RaftLog(settings.chunkBytes(), snapshot);
-        persistent = new PersistentState(host, log, settings.maxBatchBytes());
+        log = new RaftLog(settings.chunkBytes(), codecs.cursor, snapshot);
+        persistent = new PersistentState(host, log, codecs, settings.maxBatchBytes());
         recovery = new RecoveryState(host, log, persistent, random.nextLong());
-        fence = new RestartFence(random);
-        outbox = new Outbox(this);
+        PeerTable peers = new PeerTable();
+        liveness = new PeerLiveness(this, peers);
+        fence = new RestartFence(random, peers);
+        outbox = new Outbox(this, codecs);
         role = new Recovering(this);
     }
 
@@ -86,8 +94,7 @@ final class ReplicaState {
 
     /** Returns whether this replica could serve almost at once if it were elected. */
     boolean isCaughtUp() {
-        return recovery.isRecovered()
-                && log.countBytes(log.getAppliedIndex(), log.getCommitIndex()) <= settings.maxInFlightBytes();
+        return recovery.isRecovered() && log.countUnappliedBytes(log.getCommitIndex()) <= settings.maxInFlightBytes();
     }
 
     /** Returns the election timeout, doubled for each term that has just failed to commit, so that slow machines elect too. */
@@ -121,8 +128,7 @@ final class ReplicaState {
     }
 
     private void discardOldEntries() {
-        if (log.countBytes(log.getBaseIndex(), log.getAppliedIndex())
-                < (long) settings.retainedBytes() + settings.chunkBytes()) {
+        if (log.getRetainedBytes() < (long) settings.retainedBytes() + settings.chunkBytes()) {
             return;
         }
         long index = log.findBaseRetaining(settings.retainedBytes());

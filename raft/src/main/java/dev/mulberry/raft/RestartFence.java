@@ -1,7 +1,6 @@
 package dev.mulberry.raft;
 
 import java.util.random.RandomGenerator;
-import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Keeps a vote or acknowledgement that a replica sent before its restart out of any quorum that forms after its
@@ -15,14 +14,13 @@ import org.agrona.collections.Long2LongHashMap;
  * for a collector that the recovering replica never reached.
  */
 final class RestartFence {
-    private static final long UNKNOWN_EPOCH = -1;
-
     private final RandomGenerator random;
-    private final Long2LongHashMap peerEpochs = new Long2LongHashMap(UNKNOWN_EPOCH);
+    private final PeerTable peers;
     private long nonce;
     private long recoveryEpoch;
 
-    RestartFence(RandomGenerator random) {
+    RestartFence(RandomGenerator random, PeerTable peers) {
+        this.peers = peers;
         this.random = random;
         onRecoveryRequest();
     }
@@ -36,7 +34,7 @@ final class RestartFence {
     }
 
     long getPeerEpoch(int peerId) {
-        return peerEpochs.get(peerId);
+        return peers.getPeer(peerId).recoveryEpoch;
     }
 
     void renewNonce() {
@@ -50,9 +48,11 @@ final class RestartFence {
 
     /** Records the non-negative epoch in a peer's response. If it is new, renews the nonce and returns true. */
     boolean observePeerEpoch(int peerId, long epoch) {
-        if (peerEpochs.put(peerId, epoch) == epoch) {
+        PeerTable.Peer peer = peers.getPeer(peerId);
+        if (peer.recoveryEpoch == epoch) {
             return false;
         }
+        peer.recoveryEpoch = epoch;
         renewNonce();
         return true;
     }

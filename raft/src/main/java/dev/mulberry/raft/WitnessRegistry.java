@@ -98,10 +98,12 @@ final class WitnessRegistry {
      * or leader is acknowledged.
      */
     void removeObsoleteRegistrations() {
+        if (registrationsByNodeId.isEmpty()) {
+            return;
+        }
         Configuration configuration = state.log.getConfiguration();
         int leaderId = state.getRole().getLeaderId();
-        if (!registrationsByNodeId.isEmpty()
-                && (leaderId != checkedLeaderId || !configuration.equals(checkedConfiguration))) {
+        if (leaderId != checkedLeaderId || !configuration.equals(checkedConfiguration)) {
             checkedConfiguration = configuration;
             checkedLeaderId = leaderId;
             registrationsByNodeId

@@ -60,7 +60,12 @@ class AllocationTest {
         Host(int nodeId) {
             this.nodeId = nodeId;
             group = new RaftGroup(
-                    nodeId, RaftSettings.DEFAULTS, this, new SplittableRandom(nodeId), SnapshotMetadata.EMPTY);
+                    nodeId,
+                    RaftSettings.DEFAULTS,
+                    new RaftCodecs(),
+                    this,
+                    new SplittableRandom(nodeId),
+                    SnapshotMetadata.EMPTY);
             byte[] record = RaftGroup.createBootstrapRecord(0, 1, 2);
             group.replayRecord(new UnsafeBuffer(record), 0, record.length);
         }

@@ -41,8 +41,8 @@ class DecoderFuzzTest {
         TestNode node = recordRun(new ArrayList<>()).getNode(1);
         for (int seed = 0; seed < SEED_COUNT * MUTANT_COUNT / 10; seed++) {
             SplittableRandom random = new SplittableRandom(seed);
-            RaftGroup group =
-                    new RaftGroup(1, RaftSettings.DEFAULTS.divideSizes(256), node, random, SnapshotMetadata.EMPTY);
+            RaftGroup group = new RaftGroup(
+                    1, RaftSettings.DEFAULTS.divideSizes(256), new RaftCodecs(), node, random, SnapshotMetadata.EMPTY);
             for (byte[] record : node.disk.records) {
                 UnsafeBuffer bytes = random.nextInt(4) == 0 ? mutateBytes(record, random) : new UnsafeBuffer(record);
                 assertThatCode(() -> group.replayRecord(bytes, 0, bytes.capacity()))

@@ -36,6 +36,10 @@ final class TestCluster {
 
     final SplittableRandom random;
     final RaftSettings settings;
+
+    /** Shared by all replicas, as by the groups of a loop. */
+    final RaftCodecs codecs = new RaftCodecs();
+
     final List<TestNode> nodes;
     final SafetyChecker checker = new SafetyChecker();
     final Map<String, Integer> eventCounts = new HashMap<>();

@@ -57,7 +57,8 @@ final class TestNode implements RaftHost {
     }
 
     void start() {
-        group = new RaftGroup(nodeId, cluster.settings, this, cluster.random.split(), disk.snapshot.metadata());
+        group = new RaftGroup(
+                nodeId, cluster.settings, cluster.codecs, this, cluster.random.split(), disk.snapshot.metadata());
         restoreCommands(disk.snapshot);
         for (byte[] record : disk.records.subList(disk.releasedCount, disk.records.size())) {
             group.replayRecord(new UnsafeBuffer(record), 0, record.length);

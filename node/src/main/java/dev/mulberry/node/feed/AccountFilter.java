@@ -20,9 +20,8 @@ final class AccountFilter {
         }
     }
 
-    void addAll(AccountFilter other) {
-        accountIds.or(other.accountIds);
-        matchesAll |= other.matchesAll;
+    boolean matchesAll() {
+        return matchesAll;
     }
 
     /** Tests an event's account keys, each negative if absent. An event without a first key has no second. */

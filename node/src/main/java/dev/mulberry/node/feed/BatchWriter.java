@@ -1,8 +1,8 @@
 package dev.mulberry.node.feed;
 
 import dev.mulberry.node.feed.codec.MessageHeaderEncoder;
-import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.MutableDirectBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** Concatenates SBE messages, each with its header, into one transport message. */
@@ -26,7 +26,7 @@ public final class BatchWriter {
         length += MessageHeaderEncoder.ENCODED_LENGTH + encoder.encodedLength();
     }
 
-    public DirectBuffer getBuffer() {
+    public MutableDirectBuffer getBuffer() {
         return buffer;
     }
 

@@ -17,14 +17,12 @@ import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.MalformedFrameException;
 import dev.mulberry.protocol.MessageBounds;
 import dev.mulberry.protocol.Reason;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,15 +40,13 @@ public final class FeedService implements ShardService {
     private static final Logger LOGGER = LoggerFactory.getLogger(FeedService.class);
     private static final long SUBSCRIPTION_TIMEOUT_NANOS = 4 * KEEPALIVE_INTERVAL_NANOS;
 
-    private final List<Subscription> openSubscriptions = new ArrayList<>();
+    private final SubscriptionTable subscriptions = new SubscriptionTable();
     private final UsedSubscriptionIds usedIds = new UsedSubscriptionIds();
     private final Int2ObjectHashMap<Subscription> subscriptionsByGateway = new Int2ObjectHashMap<>();
 
     private final AccountActivity activity = new AccountActivity();
-    private final BatchReader reader = new BatchReader();
-    private final RequestBatchDecoder batchDecoder = new RequestBatchDecoder();
-    private final CommandDecoder commandDecoder = new CommandDecoder();
-    private final UnsafeBuffer fieldBytes = new UnsafeBuffer();
+    private final FeedLoopState loopState;
+    private final BatchReader reader;
     private final Shard shard;
     private final MergedHistory history;
     private final PageReader pageReader;
@@ -59,15 +55,28 @@ public final class FeedService implements ShardService {
     private final QueryServer queryServer;
     private final ReadScheduler reads;
 
-    /** @param reads is shared by the shards of one loop */
-    public FeedService(Shard shard, ReadScheduler reads) {
-        this.reads = reads;
+    // What all subscriptions were last checked against.
+    private long checkedConfirmedIndex;
+    private int checkedClosedLogCount;
+    private long expiryCheckNanos = Loop.NO_DEADLINE;
+
+    private boolean hasSubscriptions;
+
+    public FeedService(Shard shard, FeedLoopState loopState) {
+        this.loopState = loopState;
+        reader = loopState.reader;
+        reads = loopState.reads;
         this.shard = shard;
         history = new MergedHistory(shard);
         pageReader = history.getPageReader();
         intake = new CommandIntake(shard);
-        disconnectTimers = new DisconnectTimers(shard, intake, openSubscriptions);
+        disconnectTimers = new DisconnectTimers(shard, intake, subscriptions.getSubscriptions());
         queryServer = new QueryServer(shard, history, reads);
+    }
+
+    @Override
+    public boolean pollsBeforeEachEntry() {
+        return false;
     }
 
     @Override
@@ -90,12 +99,12 @@ public final class FeedService implements ShardService {
 
     private void dispatchMessage(int source, int templateId) {
         if (templateId == RequestBatchDecoder.TEMPLATE_ID) {
-            onRequestBatch(source, reader.decode(batchDecoder));
+            onRequestBatch(source, reader.decode(loopState.batchDecoder));
         } else if (templateId == QueryDecoder.TEMPLATE_ID) {
             QueryDecoder query = reader.decode(new QueryDecoder());
             if (isLeaderOf(query.term())) {
-                reader.wrapNextBytes(fieldBytes);
-                queryServer.onQuery(source, query, fieldBytes);
+                reader.wrapNextBytes(loopState.fieldBytes);
+                queryServer.onQuery(source, query, loopState.fieldBytes);
             }
         }
     }
@@ -107,8 +116,11 @@ public final class FeedService implements ShardService {
 
     @Override
     public void onLeadershipLost() {
-        openSubscriptions.forEach(Subscription::close);
-        openSubscriptions.clear();
+        subscriptions.getSubscriptions().forEach(Subscription::close);
+        for (Subscription closed; (closed = subscriptions.takeDueSubscription()) != null; ) {
+            subscriptions.removeSubscription(closed);
+        }
+        hasSubscriptions = false;
         subscriptionsByGateway.clear();
         intake.clear();
         queryServer.onLeadershipLost();
@@ -116,7 +128,7 @@ public final class FeedService implements ShardService {
 
     @Override
     public void onPeerDisconnected(int nodeId) {
-        for (Subscription subscription : openSubscriptions) {
+        for (Subscription subscription : subscriptions.getSubscriptions()) {
             if (Address.getNodeId(subscription.getGatewayAddress()) == nodeId) {
                 subscription.close();
             }
@@ -128,11 +140,8 @@ public final class FeedService implements ShardService {
         int accountId = event.getAccountId();
         int postingAccountId = event.getPostingAccountId();
         activity.recordEvent(origin, index, accountId, postingAccountId);
-        for (int i = 0; i < openSubscriptions.size(); i++) {
-            Subscription subscription = openSubscriptions.get(i);
-            if (subscription.getFilter().matches(accountId, postingAccountId)) {
-                subscription.addEvent(origin, index, event);
-            }
+        if (hasSubscriptions) {
+            subscriptions.routeEvent(origin, index, event, accountId, postingAccountId);
         }
     }
 
@@ -168,18 +177,52 @@ public final class FeedService implements ShardService {
             return Loop.NO_DEADLINE;
         }
         long deadlineNanos = queryServer.poll(nowNanos);
-        for (int i = openSubscriptions.size() - 1; i >= 0; i--) {
-            Subscription subscription = openSubscriptions.get(i);
-            subscription.flush();
-            long expiryNanos = subscription.getLastReceiveNanos() + SUBSCRIPTION_TIMEOUT_NANOS;
-            if (subscription.isOpen() && nowNanos < expiryNanos) {
-                deadlineNanos = Math.min(deadlineNanos, expiryNanos);
-            } else {
-                subscription.close();
-                disconnectTimers.onSubscriptionEnded(openSubscriptions.remove(i));
+        return Math.min(deadlineNanos, flushSubscriptions(nowNanos));
+    }
+
+    @Override
+    public long onEntriesApplied(long nowNanos) {
+        int closedLogCount = history.countClosedLogs();
+        if (closedLogCount != checkedClosedLogCount) {
+            checkedClosedLogCount = closedLogCount;
+            subscriptions.getSubscriptions().forEach(subscriptions::markDue);
+        }
+        return flushSubscriptions(nowNanos);
+    }
+
+    /** Sends the due batches, ends the closed and the expired subscriptions, and returns the next deadline. */
+    private long flushSubscriptions(long nowNanos) {
+        if (nowNanos >= expiryCheckNanos) {
+            closeExpiredSubscriptions(nowNanos);
+        }
+        long confirmedIndex = shard.getConfirmedIndex();
+        if (confirmedIndex != checkedConfirmedIndex) {
+            checkedConfirmedIndex = confirmedIndex;
+            List<Subscription> all = subscriptions.getSubscriptions();
+            for (int index = 0; index < all.size(); index++) {
+                all.get(index).onConfirmed(confirmedIndex);
             }
         }
-        return Math.min(deadlineNanos, disconnectTimers.poll(nowNanos));
+        for (Subscription subscription; (subscription = subscriptions.takeDueSubscription()) != null; ) {
+            subscription.flush();
+            if (!subscription.isOpen() && !subscription.isDue) {
+                subscriptions.removeSubscription(subscription);
+                disconnectTimers.onSubscriptionEnded(subscription);
+            }
+        }
+        return Math.min(expiryCheckNanos, disconnectTimers.poll(nowNanos));
+    }
+
+    private void closeExpiredSubscriptions(long nowNanos) {
+        expiryCheckNanos = Loop.NO_DEADLINE;
+        for (Subscription subscription : subscriptions.getSubscriptions()) {
+            long expiryNanos = subscription.getLastReceiveNanos() + SUBSCRIPTION_TIMEOUT_NANOS;
+            if (nowNanos < expiryNanos) {
+                expiryCheckNanos = Math.min(expiryCheckNanos, expiryNanos);
+            } else {
+                subscription.close();
+            }
+        }
     }
 
     private boolean isLeaderOf(long term) {
@@ -188,7 +231,7 @@ public final class FeedService implements ShardService {
 
     /** A loop that changes its route has another address. A delayed batch of the old route must not run a command that was refused since. */
     private void closePredecessors(long subscriptionId) {
-        for (Subscription open : openSubscriptions) {
+        for (Subscription open : subscriptions.getSubscriptions()) {
             if (UsedSubscriptionIds.isSuccessor(subscriptionId, open.getId())) {
                 open.close();
             }
@@ -203,9 +246,10 @@ public final class FeedService implements ShardService {
                 subscription.close();
             }
             closePredecessors(subscriptionId);
-            subscription = new Subscription(shard, history, gatewayAddress, subscriptionId);
+            subscription = new Subscription(shard, history, subscriptions, loopState, gatewayAddress, subscriptionId);
             subscriptionsByGateway.put(gatewayAddress, subscription);
-            openSubscriptions.add(subscription);
+            hasSubscriptions = true;
+            expiryCheckNanos = 0;
         }
         long nowNanos = shard.getLoopContext().getTimeSource().getMonotonicNanos();
         if (subscription != null && subscription.acceptBatch(subscriptionId, batch.sequence(), nowNanos)) {
@@ -224,15 +268,15 @@ public final class FeedService implements ShardService {
             switch (reader.getTemplateId()) {
                 case CommandDecoder.TEMPLATE_ID -> {
                     hasCommand = true;
-                    reader.decode(commandDecoder);
-                    reader.wrapNextBytes(fieldBytes);
-                    intake.submitCommand(subscription, commandDecoder, fieldBytes);
+                    CommandDecoder command = reader.decode(loopState.commandDecoder);
+                    reader.wrapNextBytes(loopState.fieldBytes);
+                    intake.submitCommand(subscription, command, loopState.fieldBytes);
                 }
                 case ReplayRequestDecoder.TEMPLATE_ID ->
                     startReplay(subscription, reader.decode(new ReplayRequestDecoder()));
                 case RemoveAccountDecoder.TEMPLATE_ID -> {
                     RemoveAccountDecoder removal = reader.decode(new RemoveAccountDecoder());
-                    subscription.getFilter().setAccount(removal.accountId(), false);
+                    subscriptions.setAccount(subscription, removal.accountId(), false);
                 }
                 case PresenceDecoder.TEMPLATE_ID -> {
                     PresenceDecoder presence = reader.decode(new PresenceDecoder());
@@ -347,7 +391,10 @@ public final class FeedService implements ShardService {
     private boolean tryFinishReplay(Subscription subscription, long replayId, AccountFilter accounts, MergedPage page) {
         MergedPage lastPage = pageReader.extendToEnd(page, accounts);
         if (lastPage != null) {
-            subscription.getFilter().addAll(accounts);
+            if (accounts.matchesAll()) {
+                subscriptions.setAccount(subscription, ReportWriter.ALL_ACCOUNTS, true);
+            }
+            accounts.forEachAccountId(accountId -> subscriptions.setAccount(subscription, accountId, true));
             accounts.forEachAccountId(subscription::addHighestRequestId);
             subscription.addReplayPage(replayId, lastPage, true);
         }

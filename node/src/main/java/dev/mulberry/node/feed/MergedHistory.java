@@ -50,6 +50,15 @@ final class MergedHistory {
         return origin < originCount ? getPosition(origin, getLog(origin).getLastIndex()) : LogPosition.START;
     }
 
+    /** Returns the number of closed incarnations of all origins. */
+    int countClosedLogs() {
+        int closedCount = 0;
+        for (int origin = 0; origin < originCount; origin++) {
+            closedCount += shard.getEngine().getIncarnationAt(origin, Long.MAX_VALUE);
+        }
+        return closedCount;
+    }
+
     Cursor getEnd() {
         return Cursor.of(this::getEndPosition);
     }

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * Limits the time that one shard loop spends on queries and replays, over all its shards, to roughly a third. A step that
  * overdraws the budget of its period is paid for by the following periods.
  */
-public final class ReadScheduler {
+final class ReadScheduler {
     static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     static final int ROWS_PER_PERIOD = 4096;
 

@@ -7,10 +7,7 @@ import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.feed.codec.CancelDeferredEncoder;
 import dev.mulberry.node.feed.codec.ClosedLogEncoder;
 import dev.mulberry.node.feed.codec.CommandDuplicateEncoder;
-import dev.mulberry.node.feed.codec.CommandRefusedEncoder;
-import dev.mulberry.node.feed.codec.FeedBatchEncoder;
-import dev.mulberry.node.feed.codec.HighestRequestIdEncoder;
-import dev.mulberry.node.feed.codec.LiveEventEncoder;
+import dev.mulberry.node.feed.codec.MessageHeaderEncoder;
 import dev.mulberry.node.feed.codec.ReplayPageEncoder;
 import dev.mulberry.node.intake.CommandSender;
 import dev.mulberry.node.intake.UnacknowledgedRefusals;
@@ -19,20 +16,27 @@ import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Reason;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.sbe.MessageEncoderFlyweight;
+import org.jspecify.annotations.Nullable;
 
-/** The leader's end of one gateway loop's subscription: its filter, its sequence numbers and its next batch. */
+/** The leader's end of one gateway loop's subscription: its sequence numbers and its next batch. */
 final class Subscription implements CommandSender {
     /** Items are added to a batch only below this size, which leaves room for the largest replay page. */
     private static final int FULL_BATCH_BYTES = 64 * 1024;
 
-    private final AccountFilter filter = new AccountFilter();
+    static final int NO_SLOT = -1;
+
+    // Owned by the table.
+    int slot = NO_SLOT;
+    boolean isDue;
+
+    @Nullable
+    Subscription nextDue;
+
+    private final SubscriptionTable table;
     private final Int2IntHashMap disconnectTimeoutMillisByAccount = new Int2IntHashMap(0);
     private final UnacknowledgedRefusals refusedMassCancels = new UnacknowledgedRefusals();
     private final BatchWriter batch = new BatchWriter();
-    private final FeedBatchEncoder batchEncoder = new FeedBatchEncoder();
-    private final LiveEventEncoder eventEncoder = new LiveEventEncoder();
-    private final CommandRefusedEncoder refusedEncoder = new CommandRefusedEncoder();
-    private final HighestRequestIdEncoder highestIdEncoder = new HighestRequestIdEncoder();
+    private final FeedLoopState loopState;
     /** The oldest incarnation of each origin that has not been reported as closed. */
     private final int[] openIncarnations;
 
@@ -52,14 +56,23 @@ final class Subscription implements CommandSender {
 
     private long sentConfirmedIndex;
 
-    Subscription(Shard shard, MergedHistory history, int gatewayAddress, long id) {
+    Subscription(
+            Shard shard,
+            MergedHistory history,
+            SubscriptionTable table,
+            FeedLoopState loopState,
+            int gatewayAddress,
+            long id) {
+        this.table = table;
+        this.loopState = loopState;
         this.shard = shard;
         this.history = history;
         this.gatewayAddress = gatewayAddress;
         this.id = id;
         site = shard.getNodeContext().getSite();
         openIncarnations = new int[history.getOriginCount()];
-        batch.endMessage(batch.beginMessage(batchEncoder));
+        batch.endMessage(batch.beginMessage(loopState.batchEncoder));
+        table.addSubscription(this);
         addClosedLogs();
     }
 
@@ -69,10 +82,6 @@ final class Subscription implements CommandSender {
 
     int getGatewayAddress() {
         return gatewayAddress;
-    }
-
-    AccountFilter getFilter() {
-        return filter;
     }
 
     @Override
@@ -95,6 +104,7 @@ final class Subscription implements CommandSender {
 
     void close() {
         open = false;
+        table.markDue(this);
     }
 
     /** Returns whether the batch is the next one of this subscription. Any other batch with this id closes it. */
@@ -102,19 +112,22 @@ final class Subscription implements CommandSender {
         if (subscriptionId != id) {
             return false;
         }
-        open &= sequence == ++receivedSequence;
+        if (sequence != ++receivedSequence) {
+            close();
+        }
         lastReceiveNanos = nowNanos;
         return open;
     }
 
     void requireSend() {
         sendRequired = true;
+        table.markDue(this);
     }
 
     @Override
     public void onCommandApplied(long commandNumber) {
         appliedCommandNumber = commandNumber;
-        sendRequired = true;
+        requireSend();
     }
 
     void addEvent(int origin, long index, Event event) {
@@ -125,7 +138,7 @@ final class Subscription implements CommandSender {
         if (origin == site && event.getType() == EventType.FILL) {
             awaitedConfirmedIndex = index;
         }
-        endItem(batch.beginMessage(eventEncoder)
+        endItem(batch.beginMessage(loopState.eventEncoder)
                 .origin((short) origin)
                 .position(position)
                 .putEvent(event.getBuffer(), event.getOffset(), event.getLength()));
@@ -153,13 +166,15 @@ final class Subscription implements CommandSender {
     void addHighestRequestId(int accountId) {
         long requestId = shard.getEngine().getHighestRequestId(accountId);
         if (requestId > 0) {
-            endItem(batch.beginMessage(highestIdEncoder).accountId(accountId).requestId(requestId));
+            endItem(batch.beginMessage(loopState.highestIdEncoder)
+                    .accountId(accountId)
+                    .requestId(requestId));
         }
     }
 
     @Override
     public void addRefusal(long commandNumber, Reason reason) {
-        endItem(batch.beginMessage(refusedEncoder)
+        endItem(batch.beginMessage(loopState.refusedEncoder)
                 .commandNumber(commandNumber)
                 .reason(reason.value())
                 .accountAtLimit(BatchWriter.encodeFlag(false))
@@ -169,7 +184,7 @@ final class Subscription implements CommandSender {
 
     @Override
     public void addAccountLimitRefusal(long commandNumber) {
-        endItem(batch.beginMessage(refusedEncoder)
+        endItem(batch.beginMessage(loopState.refusedEncoder)
                 .commandNumber(commandNumber)
                 .reason(Reason.OVERLOADED.value())
                 .accountAtLimit(BatchWriter.encodeFlag(true))
@@ -190,12 +205,16 @@ final class Subscription implements CommandSender {
                 .targetRequestId(targetRequestId));
     }
 
+    void onConfirmed(long confirmedIndex) {
+        if (sentConfirmedIndex < awaitedConfirmedIndex && sentConfirmedIndex < confirmedIndex) {
+            requireSend();
+        }
+    }
+
     /** Sends a batch if the gateway needs one. */
     void flush() {
         addClosedLogs();
-        boolean confirmationDue =
-                sentConfirmedIndex < awaitedConfirmedIndex && sentConfirmedIndex < shard.getConfirmedIndex();
-        if (sendRequired || confirmationDue) {
+        if (sendRequired) {
             sendBatch();
         }
     }
@@ -208,14 +227,14 @@ final class Subscription implements CommandSender {
                 batch.endMessage(batch.beginMessage(new ClosedLogEncoder())
                         .origin((short) origin)
                         .lastPosition(LogPosition.pack(openIncarnations[origin]++, cutoffIndex)));
-                sendRequired = true;
+                requireSend();
             }
         }
     }
 
     private void endItem(MessageEncoderFlyweight encoder) {
         batch.endMessage(encoder);
-        sendRequired = true;
+        requireSend();
         if (batch.getLength() >= FULL_BATCH_BYTES) {
             sendBatch();
         }
@@ -223,7 +242,9 @@ final class Subscription implements CommandSender {
 
     private void sendBatch() {
         sentConfirmedIndex = shard.getConfirmedIndex();
-        batchEncoder
+        loopState
+                .batchEncoder
+                .wrap(batch.getBuffer(), MessageHeaderEncoder.ENCODED_LENGTH)
                 .subscriptionId(id)
                 .sequence(++sentSequence)
                 .receivedSequence(receivedSequence)
@@ -233,6 +254,6 @@ final class Subscription implements CommandSender {
                 .confirmedPosition(history.getPosition(site, sentConfirmedIndex));
         open = open && shard.send(gatewayAddress, batch.getBuffer(), 0, batch.getLength());
         sendRequired = false;
-        batch.endMessage(batch.clear().beginMessage(batchEncoder));
+        batch.endMessage(batch.clear().beginMessage(loopState.batchEncoder));
     }
 }

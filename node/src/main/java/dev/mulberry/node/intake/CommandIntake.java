@@ -8,11 +8,11 @@ import dev.mulberry.engine.command.OrderCommandDecoder;
 import dev.mulberry.engine.command.PostCommandDecoder;
 import dev.mulberry.node.feed.codec.CommandDecoder;
 import dev.mulberry.node.runtime.EngineMemoryBudget.Verdict;
+import dev.mulberry.node.runtime.RowQueue;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.protocol.Reason;
 import java.util.ArrayDeque;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.LongArrayQueue;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -30,10 +30,13 @@ public final class CommandIntake {
     /** The number of a command that the leader itself issued, which is in no other queue. */
     private static final long OWN_COMMAND = 0;
 
-    private final LongArrayQueue commandNumbers = new LongArrayQueue();
+    // The columns of unappliedCommands.
+    private static final int COMMAND_NUMBER = 0;
+    private static final int ACCOUNT_ID = 1;
+    private static final int REQUEST_ID = 2;
+
+    private final RowQueue unappliedCommands = new RowQueue(3);
     private final ArrayDeque<CommandSender> senders = new ArrayDeque<>();
-    private final LongArrayQueue accountIds = new LongArrayQueue();
-    private final LongArrayQueue requestIds = new LongArrayQueue();
 
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final Shard shard;
@@ -82,10 +85,12 @@ public final class CommandIntake {
     }
 
     private void proposeCommand(CommandSender sender, CommandDecoder command, DirectBuffer commandBytes) {
-        commandNumbers.addLong(command.commandNumber());
+        unappliedCommands
+                .addRow()
+                .setLast(COMMAND_NUMBER, command.commandNumber())
+                .setLast(ACCOUNT_ID, command.accountId())
+                .setLast(REQUEST_ID, command.requestId());
         senders.add(sender);
-        accountIds.addLong(command.accountId());
-        requestIds.addLong(command.requestId());
         shard.proposeRequest(commandBytes, 0, commandBytes.capacity());
     }
 
@@ -122,13 +127,15 @@ public final class CommandIntake {
     }
 
     public void submitOwnCommand(DirectBuffer command, int length) {
-        commandNumbers.addLong(OWN_COMMAND);
+        unappliedCommands.addRow().setLast(COMMAND_NUMBER, OWN_COMMAND);
         shard.propose(command, 0, length);
     }
 
     /** Returns whether an outcome is that of a gateway's command, and not of a deferred cancel that runs before it. */
     public boolean isApplying(int accountId, long requestId) {
-        return hasCurrentSender() && accountIds.peekLong() == accountId && requestIds.peekLong() == requestId;
+        return hasCurrentSender()
+                && unappliedCommands.getFirst(ACCOUNT_ID) == accountId
+                && unappliedCommands.getFirst(REQUEST_ID) == requestId;
     }
 
     public CommandSender getCurrentSender() {
@@ -136,26 +143,22 @@ public final class CommandIntake {
     }
 
     public long getCurrentCommandNumber() {
-        return commandNumbers.peekLong();
+        return unappliedCommands.getFirst(COMMAND_NUMBER);
     }
 
     public void completeCurrentCommand() {
         if (hasCurrentSender()) {
-            senders.remove().onCommandApplied(commandNumbers.peekLong());
-            accountIds.pollLong();
-            requestIds.pollLong();
+            senders.remove().onCommandApplied(getCurrentCommandNumber());
         }
-        commandNumbers.pollLong();
+        unappliedCommands.removeFirst();
     }
 
     public void clear() {
-        commandNumbers.clear();
+        unappliedCommands.clear();
         senders.clear();
-        accountIds.clear();
-        requestIds.clear();
     }
 
     private boolean hasCurrentSender() {
-        return !commandNumbers.isEmpty() && commandNumbers.peekLong() != OWN_COMMAND;
+        return !unappliedCommands.isEmpty() && getCurrentCommandNumber() != OWN_COMMAND;
     }
 }

@@ -52,6 +52,16 @@ final class StepExecutor implements ShardService {
     }
 
     @Override
+    public boolean listensAsLeader() {
+        return false;
+    }
+
+    @Override
+    public boolean pollsBeforeEachEntry() {
+        return false;
+    }
+
+    @Override
     public int getSchemaId() {
         return StepDecoder.SCHEMA_ID;
     }

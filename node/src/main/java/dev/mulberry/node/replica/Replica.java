@@ -85,10 +85,11 @@ public final class Replica implements ApplyScheduler.Backlog {
         history.requirePositions(positions);
         this.backgroundApplier = new BackgroundApplier(this, indexInHost, stateMachine, history, host);
         this.transfers = new StateTransfers(this, host, stateMachine, snapshotFile, history);
-        this.raftSettings = RaftSettings.DEFAULTS.divideSizes(node.getSettings().bufferScale());
+        this.raftSettings = host.getRaftSettings();
         this.raftGroup = new RaftGroup(
                 node.getNodeId(),
                 raftSettings,
+                host.getRaftCodecs(),
                 new RaftCallbacks(),
                 loop.getRandom(),
                 Objects.requireNonNullElse(metadata, SnapshotMetadata.EMPTY));

@@ -66,6 +66,9 @@ final class ReplicaHistory {
     private boolean complete = true;
     private boolean started;
 
+    /** False only while the files have no gap. It spares each poll a visit to every origin log. */
+    private boolean mayHaveGaps = true;
+
     /** Opens the files and discards the events after {@code positions}. Blocks. */
     ReplicaHistory(Replica replica, ReplicaHost host, List<IndexAndHash> positions) throws IOException {
         this.replica = replica;
@@ -103,12 +106,12 @@ final class ReplicaHistory {
 
     /** Returns whether the files are complete and have no known gap. */
     boolean isIntact() {
-        return complete && !files.hasGaps();
+        return complete && !hasGaps();
     }
 
     /** Returns a sentence with the cause and the remedy of one gap, if there is one that an operator should know of. */
     Optional<String> describeGap() {
-        if (!files.hasGaps()) {
+        if (!hasGaps()) {
             return Optional.empty();
         }
         return IntStream.range(0, requiredIndexes.length)
@@ -201,6 +204,7 @@ final class ReplicaHistory {
                         "expired on the peers before this node stored them");
             }
             log.skipTo(expired.start());
+            mayHaveGaps = true;
             onProgress();
         }
     }
@@ -220,7 +224,7 @@ final class ReplicaHistory {
         if (!complete) {
             updateCompleteness();
         }
-        if (pendingOpenCount > 0 || (!files.hasGaps() && (complete || !hasShortLog()))) {
+        if (pendingOpenCount > 0 || (!hasGaps() && (complete || !hasShortLog()))) {
             return Loop.NO_DEADLINE;
         }
         if (files.isBacklogged() || files.isRepairBacklogged()) {
@@ -410,7 +414,13 @@ final class ReplicaHistory {
         }
     }
 
+    private boolean hasGaps() {
+        mayHaveGaps = mayHaveGaps && files.hasGaps();
+        return mayHaveGaps;
+    }
+
     private void onDamage() {
+        mayHaveGaps = true;
         replica.incrementCounter("history_damaged");
         replica.requestPoll();
     }
@@ -423,6 +433,7 @@ final class ReplicaHistory {
         replica.requestPoll();
         executor.submit(open, opened -> {
             files = opened;
+            mayHaveGaps = true;
             pendingOpenCount--;
             replica.requestPoll();
         });

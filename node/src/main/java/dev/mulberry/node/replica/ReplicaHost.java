@@ -9,6 +9,7 @@ import dev.mulberry.node.runtime.MessageHeaders;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.Stage;
 import dev.mulberry.node.runtime.Topology;
+import dev.mulberry.raft.RaftCodecs;
 import dev.mulberry.raft.RaftGroup;
 import dev.mulberry.raft.RaftSettings;
 import dev.mulberry.storage.history.HistoryArchive;
@@ -32,6 +33,9 @@ public final class ReplicaHost implements Loop {
     /** Each maintenance tick publishes the status of one replica in this many, which keeps the step short. */
     private static final int STATUS_TICK_COUNT = 5;
 
+    /** A tick's maintenance is spread over iterations. For 64 replicas at once it would delay orders by half a millisecond. */
+    private static final int MAINTAINED_REPLICAS_PER_POLL = 8;
+
     private static final long DISK_HANG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_TRANSFER_COUNT = 4;
 
@@ -49,6 +53,8 @@ public final class ReplicaHost implements Loop {
     private final @Nullable Replica[] replicasByGroup = new Replica[Topology.CONTROL_GROUP + 1];
 
     private final MutableDirectBuffer sendBuffer = new ExpandableArrayBuffer();
+    private final RaftCodecs raftCodecs = new RaftCodecs();
+    private final RaftSettings raftSettings;
     private final Pipeline pipeline;
     private final TransferThrottle transferThrottle;
     private final HistoryArchive archive;
@@ -62,6 +68,8 @@ public final class ReplicaHost implements Loop {
     private long diskProgressNanos;
     private long nextMaintenanceNanos;
     private int statusPhase;
+    private int nextMaintainedIndex = Integer.MAX_VALUE;
+    private boolean nodeHealthy;
     private int drainedReplicaCount;
 
     public ReplicaHost(NodeContext node, LoopContext loop, ReplicaStorage storage, ReplicaStatusTable statuses) {
@@ -69,6 +77,7 @@ public final class ReplicaHost implements Loop {
         this.loop = loop;
         this.storage = storage;
         this.statuses = statuses;
+        this.raftSettings = RaftSettings.DEFAULTS.divideSizes(node.getSettings().bufferScale());
         this.pipeline = new Pipeline(replicas, node, loop);
         this.transferThrottle = new TransferThrottle(loop::getLoadPressure);
         this.archive = new HistoryArchive(storage.getFileSystem(), loop.getArchiveExecutor());
@@ -120,10 +129,13 @@ public final class ReplicaHost implements Loop {
         long nowNanos = getNowNanos();
         deliverDurability(nowNanos);
         if (nowNanos >= nextMaintenanceNanos) {
-            runMaintenance(nowNanos);
+            // A saturated loop may not have finished the previous tick.
+            maintainReplicas(replicas.size());
+            startMaintenance(nowNanos);
         }
+        boolean isMaintained = maintainReplicas(MAINTAINED_REPLICAS_PER_POLL);
         getCheckpointer().poll(nowNanos);
-        long deadlineNanos = Math.min(nextMaintenanceNanos, failureDetector.poll(nowNanos));
+        long deadlineNanos = Math.min(isMaintained ? nextMaintenanceNanos : nowNanos, failureDetector.poll(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, transferThrottle.poll(nowNanos));
         loop.recordDuration(Stage.MAINTAIN, getNowNanos() - nowNanos);
         return Math.min(deadlineNanos, pipeline.runStages(getAppender()));
@@ -158,6 +170,14 @@ public final class ReplicaHost implements Loop {
 
     HistoryArchive getArchive() {
         return archive;
+    }
+
+    RaftCodecs getRaftCodecs() {
+        return raftCodecs;
+    }
+
+    RaftSettings getRaftSettings() {
+        return raftSettings;
     }
 
     Pipeline getPipeline() {
@@ -226,27 +246,38 @@ public final class ReplicaHost implements Loop {
         node.setFollowerDiskSpace(replica.getGroup(), replica.getRaftGroup().getFollowerDiskSpace());
     }
 
-    private void runMaintenance(long nowNanos) {
+    private void startMaintenance(long nowNanos) {
         nextMaintenanceNanos = Loop.computeNextTick(nowNanos, MAINTENANCE_INTERVAL_NANOS);
         boolean logProgresses = nowNanos - diskProgressNanos < DISK_HANG_TIMEOUT_NANOS;
         storageMonitor.checkStorage(logProgresses && getAppender().getFreeBytes() > 0, nowNanos);
         memoryBudget.limitRetainedEntries();
         // Raft gets the disk space separately, because a node that lacks only that can take over from a drained leader.
-        boolean nodeHealthy =
+        nodeHealthy =
                 logProgresses && !node.isWarmingUp() && node.getClockGuard().mayStamp();
         drainedReplicaCount =
                 node.isDraining() ? Math.min(replicas.size(), drainedReplicaCount + DRAINED_REPLICAS_PER_TICK) : 0;
         statusPhase = (statusPhase + 1) % STATUS_TICK_COUNT;
-        for (int index = 0; index < replicas.size(); index++) {
+        // All in one poll, so that each recipient wakes once for them.
+        if (statusPhase == 0) {
+            replicas.forEach(Replica::announceLeadership);
+        }
+        nextMaintainedIndex = 0;
+    }
+
+    /** Returns whether the current tick's maintenance is complete. */
+    private boolean maintainReplicas(int maxCount) {
+        if (nextMaintainedIndex >= replicas.size()) {
+            return true;
+        }
+        int endIndex = Math.min(replicas.size(), nextMaintainedIndex + maxCount);
+        for (int index = nextMaintainedIndex; index < endIndex; index++) {
             replicas.get(index).runMaintenance(nodeHealthy && index >= drainedReplicaCount);
             exchangeDiskSpace(replicas.get(index));
             if (index % STATUS_TICK_COUNT == statusPhase) {
                 replicas.get(index).publishStatus();
             }
-            // All in one tick, so that each recipient wakes once for them.
-            if (statusPhase == 0) {
-                replicas.get(index).announceLeadership();
-            }
         }
+        nextMaintainedIndex = endIndex;
+        return endIndex == replicas.size();
     }
 }

@@ -24,7 +24,6 @@ import dev.mulberry.storage.history.ShardHistory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -45,11 +44,12 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     private final UpgradeCheckpoint upgradeCheckpoint = new UpgradeCheckpoint();
     private final Replica replica;
     private final EntryProposer proposer;
-    private final ShardService[] services;
+    private final ShardServices services;
     private ShardService[] engineListeners;
     private ShardEngine engine;
 
     private long confirmedIndex;
+    private long nextLeaderPollNanos;
 
     ShardReplica(
             int shardId,
@@ -65,24 +65,18 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
         setEngine(new ShardEngine(engineSettings, this));
         this.replica = host.openReplica(shardId, this);
         this.proposer = new EntryProposer(replica, node, loop.getTimeSource());
-        this.services = serviceFactory.apply(this).toArray(ShardService[]::new);
-        this.engineListeners = selectEngineListeners(/* leader= */ false);
+        this.services = new ShardServices(serviceFactory.apply(this));
+        this.engineListeners = services.getListeners(/* leader= */ false);
     }
 
     void onServiceMessage(int schemaId, int source, DirectBuffer buffer, int offset, int length) {
-        for (ShardService service : services) {
-            if (service.getSchemaId() == schemaId) {
-                service.onMessage(source, buffer, offset, length);
-                replica.requestProposal();
-                return;
-            }
+        if (services.deliverMessage(schemaId, source, buffer, offset, length)) {
+            replica.requestProposal();
         }
     }
 
     void onPeerDisconnected(int nodeId) {
-        for (ShardService service : services) {
-            service.onPeerDisconnected(nodeId);
-        }
+        services.forEach(service -> service.onPeerDisconnected(nodeId));
         requestPoll();
     }
 
@@ -103,7 +97,11 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     @Override
     public long proposeEntries(long nowNanos) {
         node.getEngineMemory().refreshTotals(nowNanos);
-        long deadlineNanos = pollServices(nowNanos);
+        if (nowNanos >= nextLeaderPollNanos) {
+            nextLeaderPollNanos = Loop.computeNextTick(nowNanos, LEADER_POLL_INTERVAL_NANOS);
+            services.requestPoll();
+        }
+        long deadlineNanos = services.pollDueServices(nowNanos);
         if (isLeader()) {
             proposer.proposeEntries(engine.getNextDeadlineNanos(), nowNanos);
         }
@@ -112,20 +110,14 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
 
     @Override
     public long publishResults(long nowNanos) {
-        return Math.min(pollServices(nowNanos), getProposalDeadlineNanos(nowNanos));
+        return Math.min(services.onEntriesApplied(nowNanos), getProposalDeadlineNanos(nowNanos));
     }
 
     @Override
     public void onLeadershipChanged(boolean leader) {
         proposer.reset(engine);
-        engineListeners = selectEngineListeners(leader);
-        for (ShardService service : services) {
-            if (leader) {
-                service.onLeadershipGained();
-            } else {
-                service.onLeadershipLost();
-            }
-        }
+        engineListeners = services.getListeners(leader);
+        services.forEach(leader ? ShardService::onLeadershipGained : ShardService::onLeadershipLost);
         requestPoll();
     }
 
@@ -225,6 +217,9 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     public void onControlCommandApplied() {
         for (ShardService service : engineListeners) {
             service.onControlCommandApplied();
+        }
+        if (isLeader()) {
+            services.requestPoll();
         }
     }
 
@@ -326,7 +321,10 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
 
     @Override
     public void raiseConfirmedIndex(long index) {
-        confirmedIndex = Math.max(confirmedIndex, index);
+        if (index > confirmedIndex) {
+            confirmedIndex = index;
+            services.requestListenerPoll();
+        }
     }
 
     @Override
@@ -341,6 +339,7 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
 
     @Override
     public void requestPoll() {
+        services.requestPoll();
         replica.requestPoll();
     }
 
@@ -355,25 +354,9 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
         node.getEngineMemory().setEngine(shardId, newEngine.getMemory());
     }
 
-    private ShardService[] selectEngineListeners(boolean leader) {
-        return Arrays.stream(services)
-                .filter(service -> leader || service.listensAsFollower())
-                .toArray(ShardService[]::new);
-    }
-
-    private long pollServices(long nowNanos) {
-        long deadlineNanos = Loop.NO_DEADLINE;
-        for (ShardService service : services) {
-            deadlineNanos = Math.min(deadlineNanos, service.poll(nowNanos));
-        }
-        return deadlineNanos;
-    }
-
     private long getProposalDeadlineNanos(long nowNanos) {
         return isLeader()
-                ? Math.min(
-                        proposer.getDeadlineNanos(engine.getNextDeadlineNanos(), nowNanos),
-                        Loop.computeNextTick(nowNanos, LEADER_POLL_INTERVAL_NANOS))
+                ? Math.min(proposer.getDeadlineNanos(engine.getNextDeadlineNanos(), nowNanos), nextLeaderPollNanos)
                 : Loop.NO_DEADLINE;
     }
 

@@ -19,6 +19,16 @@ public interface ShardService extends EngineListener {
         return true;
     }
 
+    /** Returns whether a leader's engine must call this service, and {@link #onEntriesApplied} after it. */
+    default boolean listensAsLeader() {
+        return true;
+    }
+
+    /** Returns whether {@link #poll} must also precede each of a leader's entries. Each call costs cache misses. */
+    default boolean pollsBeforeEachEntry() {
+        return true;
+    }
+
     default void onMessage(int source, DirectBuffer buffer, int offset, int length) {}
 
     /** Reports that {@link Shard#isLeader} became true. */
@@ -30,9 +40,14 @@ public interface ShardService extends EngineListener {
     default void onPeerDisconnected(int nodeId) {}
 
     /**
-     * Does pending work and returns the next monotonic deadline. It is called by that deadline, and after a service
-     * message, a disconnection, a leadership change or {@link Shard#requestPoll}. On a leader it is also called after
-     * applied entries, and at least every 50 ms.
+     * Does pending work and returns the next monotonic deadline. It is called by that deadline, and after a message for this
+     * service, a disconnection, a leadership change or {@link Shard#requestPoll}. On a leader it is also called after a
+     * control command and at least every 50 ms, and on a leader's listeners after {@link Shard#raiseConfirmedIndex}.
      */
     long poll(long nowNanos);
+
+    /** Sends the results of the entries that a leader has just applied. Returns a deadline, which can only advance the next poll. */
+    default long onEntriesApplied(long nowNanos) {
+        return poll(nowNanos);
+    }
 }

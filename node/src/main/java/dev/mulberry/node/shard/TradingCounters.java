@@ -38,6 +38,11 @@ public final class TradingCounters implements ShardService {
     }
 
     @Override
+    public boolean pollsBeforeEachEntry() {
+        return false;
+    }
+
+    @Override
     public int getSchemaId() {
         return MessageHeaders.NO_SCHEMA;
     }

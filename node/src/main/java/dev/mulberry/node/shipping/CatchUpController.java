@@ -39,7 +39,7 @@ final class CatchUpController {
         return speed;
     }
 
-    /** Times one proposal after another, from the shard's byte counts. Called at every poll. */
+    /** Times one proposal after another, from the shard's byte counts. */
     void sampleLatency(long proposedBytes, long unappliedBytes, long nowNanos) {
         if (probeEndBytes != NO_PROBE && proposedBytes - unappliedBytes >= probeEndBytes) {
             latencySumNanos += nowNanos - probeStartNanos;

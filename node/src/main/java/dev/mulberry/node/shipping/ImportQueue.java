@@ -45,8 +45,12 @@ final class ImportQueue {
             return;
         }
         ReceivedBatch batch = pool.isEmpty() ? new ReceivedBatch() : pool.removeLast();
-        batchesAfterGap.add(batch.copyFrom(sourceSite, header, events));
-        sizeBytes += batch.getSizeBytes();
+        sizeBytes += batch.copyFrom(sourceSite, header, events).getSizeBytes();
+        if (batch.getNextIndex() <= receivedIndex + 1) {
+            appendBatch(batch);
+        } else {
+            batchesAfterGap.add(batch);
+        }
         while (hasGap() && batchesAfterGap.element().getNextIndex() <= receivedIndex + 1) {
             appendBatch(batchesAfterGap.remove());
         }

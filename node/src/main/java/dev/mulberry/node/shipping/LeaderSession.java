@@ -3,6 +3,7 @@ package dev.mulberry.node.shipping;
 import dev.mulberry.engine.CommandWriter;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.event.ImportResult;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Loop;
@@ -10,11 +11,11 @@ import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.node.shipping.codec.EventBatchDecoder;
+import dev.mulberry.node.shipping.codec.Urgency;
 import dev.mulberry.protocol.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 
 /** Everything that one leadership of a shard exchanges with the other two sites. It is discarded with the leadership. */
@@ -26,7 +27,8 @@ final class LeaderSession {
 
     private record Peer(SiteLink link, SiteExporter exporter, ContactMonitor contact, RestrictionBarrier barrier) {}
 
-    private final CommandWriter commands = new CommandWriter();
+    private final CommandWriter commands;
+    private final int localSite;
     private final Shard shard;
     private final ShippingSender sender;
     private final RollbackCheck rollbackCheck;
@@ -41,10 +43,23 @@ final class LeaderSession {
     private long intervalStartProposedBytes;
     private long checkProposedBytes;
     private boolean isHeartbeatDue;
+    private boolean hasHeldBatches;
+    private long lastFillIndex;
 
-    LeaderSession(Shard shard, ShippingSender sender, SiteLinkTable statusTable, long nowNanos) {
+    /** The exporters are not touched before this time. */
+    private long exportDeadlineNanos;
+
+    /** Whether both exporters send new events at their deadlines, without being polled for them. */
+    private boolean isSendScheduled;
+
+    private final ConfirmationRequests confirmations;
+
+    LeaderSession(
+            Shard shard, ShippingSender sender, CommandWriter commands, SiteLinkTable statusTable, long nowNanos) {
         this.shard = shard;
         this.sender = sender;
+        this.commands = commands;
+        localSite = shard.getNodeContext().getSite();
         this.statusTable = statusTable;
         ticks = new ShippingTicks(shard.getShardId());
         long sessionId = shard.getLoopContext().getRandom().nextLong(1, Long.MAX_VALUE);
@@ -52,11 +67,12 @@ final class LeaderSession {
         peers = links.toList().stream()
                 .map(link -> new Peer(
                         link,
-                        new SiteExporter(shard, sender, link, ticks),
+                        new SiteExporter(shard, sender, link, ticks, this::onHistoryRead),
                         new ContactMonitor(shard, links, link.getSite(), nowNanos),
                         new RestrictionBarrier(shard, (batch, events) -> importBatch(link.getSite(), batch, events))))
                 .toArray(Peer[]::new);
-        importer = new ShardImporter(shard, links, ticks);
+        importer = new ShardImporter(shard, commands, links, ticks);
+        confirmations = new ConfirmationRequests(shard, sender, links);
         membership = new SiteMembership(shard);
         if (!membership.isIncarnationLogged()) {
             membership.proposeIncarnation();
@@ -84,26 +100,49 @@ final class LeaderSession {
         }
         isHeartbeatDue |= isNewSession || hasContactResumed;
         peer.exporter.applyRequests(isNewSession);
+        requestExport();
         importer.updatePacers(nowNanos);
         rollbackCheck.evaluateAnswers();
     }
 
     void onEventBatch(int sourceSite, EventBatchDecoder batch, DirectBuffer events) {
-        getPeer(sourceSite).barrier.addBatch(batch, events);
+        RestrictionBarrier barrier = getPeer(sourceSite).barrier;
+        barrier.addBatch(batch, events);
+        hasHeldBatches |= barrier.hasHeldBatches();
     }
 
     /** The sender may have been retired while its batch was held. */
     private void importBatch(int sourceSite, EventBatchDecoder batch, DirectBuffer events) {
         if (membership.mayImport() && !shard.getEngine().isRetired(sourceSite, batch.senderIncarnation())) {
-            importer.onEventBatch(sourceSite, batch, events);
+            if (events.capacity() > 0) {
+                importer.onEventBatch(sourceSite, batch, events);
+            }
+            if (batch.urgency() == Urgency.CONFIRM) {
+                confirmations.onRequest(
+                        sourceSite,
+                        importer.getSubscription(sourceSite).getQueue().getReceivedIndex());
+            }
             recordConfirmation(batch.importedPosition());
         }
     }
 
-    void onEvent(int origin, Event event) {
-        for (Peer peer : peers) {
-            peer.exporter.onEvent(origin, event);
+    void onEvent(int origin, long index, Event event) {
+        EventType type = event.getType();
+        if (type == EventType.FILL && origin == localSite) {
+            lastFillIndex = index;
+        } else if (SiteExporter.mayBeUrgent(type)) {
+            for (Peer peer : peers) {
+                isSendScheduled &= !peer.exporter.onEvent(origin, event);
+            }
         }
+        if (!isSendScheduled) {
+            requestExport();
+        }
+    }
+
+    /** Makes the next call of {@link #poll} or {@link #onEntriesApplied} poll the exporters. */
+    void requestExport() {
+        exportDeadlineNanos = 0;
     }
 
     void onImport(int origin, ImportResult result) {
@@ -111,21 +150,23 @@ final class LeaderSession {
     }
 
     long poll(long nowNanos) {
-        for (Peer peer : peers) {
-            peer.barrier.releaseBatches();
+        if (hasHeldBatches) {
+            hasHeldBatches = false;
+            for (Peer peer : peers) {
+                peer.barrier.releaseBatches();
+                hasHeldBatches |= peer.barrier.hasHeldBatches();
+            }
         }
         if (nowNanos >= nextCheckNanos) {
-            nextCheckNanos = Loop.computeNextTick(nowNanos, HEARTBEAT_INTERVAL_NANOS);
+            nextCheckNanos = ticks.computeNextCheck(shard.getLoopContext().getNodeBusyShare(), nowNanos);
             runPeriodicChecks(nowNanos);
+            requestExport();
             isHeartbeatDue = true;
         }
         if (importer.importIfDue(nowNanos) || isHeartbeatDue) {
             isHeartbeatDue |= importer.advanceWindows();
         }
-        long deadlineNanos = Math.min(nextCheckNanos, importer.getDeadlineNanos());
-        for (Peer peer : peers) {
-            deadlineNanos = Math.min(deadlineNanos, peer.exporter.poll(nowNanos));
-        }
+        long deadlineNanos = Math.min(Math.min(nextCheckNanos, importer.getDeadlineNanos()), pollExporters(nowNanos));
         if (isHeartbeatDue) {
             isHeartbeatDue = false;
             for (Peer peer : peers) {
@@ -135,12 +176,37 @@ final class LeaderSession {
         return deadlineNanos;
     }
 
+    long onEntriesApplied(long nowNanos) {
+        importer.sampleCommitLatency(nowNanos);
+        confirmations.answerRequests();
+        return pollExporters(nowNanos);
+    }
+
     /** Ends the session, so that a history read that completes later sends nothing. */
     void close() {
         for (Peer peer : peers) {
             peer.exporter.suspendSending();
         }
         statusTable.publishStatuses(shard.getShardId(), List.of());
+    }
+
+    private long pollExporters(long nowNanos) {
+        if (nowNanos >= exportDeadlineNanos) {
+            exportDeadlineNanos = Loop.NO_DEADLINE;
+            isSendScheduled = true;
+            for (Peer peer : peers) {
+                long confirmationIndex = peer.link.getSite() == confirmations.getConfirmingSite() ? lastFillIndex : 0;
+                long deadlineNanos = peer.exporter.poll(confirmationIndex, nowNanos);
+                exportDeadlineNanos = Math.min(exportDeadlineNanos, deadlineNanos);
+                isSendScheduled &= peer.exporter.isSendScheduled();
+            }
+        }
+        return exportDeadlineNanos;
+    }
+
+    private void onHistoryRead() {
+        requestExport();
+        shard.requestPoll();
     }
 
     /** The position may name the log of another incarnation, or one that this site lost in a rollback. */
@@ -160,6 +226,7 @@ final class LeaderSession {
         ticks.setLoadPressure(isHot ? 0 : shard.getLoopContext().getLoadPressure());
         importer.checkProgress(nowNanos);
         commits.checkProgress(nowNanos);
+        confirmations.chooseConfirmingSite(nowNanos);
         rollbackCheck.evaluateAnswers();
         for (Peer peer : peers) {
             if (!peer.link.hasRecentContact(nowNanos)) {
@@ -189,7 +256,6 @@ final class LeaderSession {
 
     /** The stable history ends at the confirmed index. It is logged, so that the next leader does not show less. */
     private void proposeConfirmation() {
-        int localSite = shard.getNodeContext().getSite();
         long index = 0;
         for (Peer peer : peers) {
             SiteProgress view = rollbackCheck.findValidView(peer.link);
@@ -249,12 +315,11 @@ final class LeaderSession {
     private SiteLinkStatus createStatus(Peer peer, long nowNanos) {
         ShardEngine engine = shard.getEngine();
         int site = peer.link.getSite();
-        int localSite = shard.getNodeContext().getSite();
         int incarnation = engine.getIncarnation(site);
-        List<Long> cutoffIndexes = IntStream.rangeClosed(0, incarnation)
-                .mapToObj(closed -> engine.getCutoffIndex(site, closed))
-                .filter(index -> index != ShardEngine.NO_CUTOFF)
-                .toList();
+        List<Long> cutoffIndexes = new ArrayList<>();
+        for (int closed = 0; engine.getCutoffIndex(site, closed) != ShardEngine.NO_CUTOFF; closed++) {
+            cutoffIndexes.add(engine.getCutoffIndex(site, closed));
+        }
         return new SiteLinkStatus(
                 shard.getShardId(),
                 localSite,
@@ -274,7 +339,7 @@ final class LeaderSession {
                                         engine.getImportedIndex(site, localSite),
                                         peer.link.getView(localSite).log().committedIndex())),
                 engine.isReachable(site) ? 0 : engine.getTotalShare(site) + engine.getTotalReserve(site),
-                cutoffIndexes,
+                List.copyOf(cutoffIndexes),
                 isImportBlocked(),
                 peer.exporter.isDeliveryDelayed());
     }
@@ -290,7 +355,6 @@ final class LeaderSession {
 
     private SiteLinkStatus.Condition getCondition(int site) {
         ShardEngine engine = shard.getEngine();
-        int localSite = shard.getNodeContext().getSite();
         if (engine.isRetired(localSite, SiteMembership.getAdmittedIncarnation(engine, localSite))) {
             return SiteLinkStatus.Condition.LOCAL_SITE_RETIRED;
         }

@@ -1,6 +1,6 @@
 package dev.mulberry.node.shipping;
 
-import java.util.ArrayDeque;
+import dev.mulberry.node.runtime.RowQueue;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -11,10 +11,13 @@ final class LiveWindow {
     /** Over twice the time until an acknowledgement, which takes a round trip and a heartbeat interval. */
     private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private record SentBatch(long lastIndex, int sizeBytes, long sentNanos) {}
+    // The columns of a sent batch.
+    private static final int SIZE_BYTES = 0;
+    private static final int SENT_NANOS = 1;
+    private static final int LAST_INDEX = 2;
 
-    private final ArrayDeque<SentBatch> unacknowledgedBatches = new ArrayDeque<>();
-    private final ArrayDeque<SentBatch> acknowledgedBatches = new ArrayDeque<>();
+    private final RowQueue unacknowledgedBatches = new RowQueue(3);
+    private final RowQueue acknowledgedBatches = new RowQueue(2);
     private final int minBytes;
     private long unacknowledgedBytes;
     private long acknowledgedBytes;
@@ -31,28 +34,35 @@ final class LiveWindow {
     /** Records a batch of either connection. A resend from {@code firstIndex} supersedes the earlier batches from there on. */
     void addBatch(long firstIndex, long lastIndex, int sizeBytes, long nowNanos) {
         removeExpiredBatches(nowNanos);
-        while (!unacknowledgedBatches.isEmpty()
-                && unacknowledgedBatches.getLast().lastIndex() >= firstIndex) {
-            unacknowledgedBytes -= unacknowledgedBatches.removeLast().sizeBytes();
+        while (!unacknowledgedBatches.isEmpty() && unacknowledgedBatches.getLast(LAST_INDEX) >= firstIndex) {
+            unacknowledgedBytes -= unacknowledgedBatches.getLast(SIZE_BYTES);
+            unacknowledgedBatches.removeLast();
         }
-        unacknowledgedBatches.add(new SentBatch(lastIndex, sizeBytes, nowNanos));
+        unacknowledgedBatches
+                .addRow()
+                .setLast(SIZE_BYTES, sizeBytes)
+                .setLast(SENT_NANOS, nowNanos)
+                .setLast(LAST_INDEX, lastIndex);
         unacknowledgedBytes += sizeBytes;
     }
 
     void acknowledgeBatches(long receivedIndex) {
-        while (!unacknowledgedBatches.isEmpty()
-                && unacknowledgedBatches.getFirst().lastIndex() <= receivedIndex) {
-            SentBatch batch = unacknowledgedBatches.removeFirst();
-            unacknowledgedBytes -= batch.sizeBytes();
-            acknowledgedBatches.add(batch);
-            acknowledgedBytes += batch.sizeBytes();
+        while (!unacknowledgedBatches.isEmpty() && unacknowledgedBatches.getFirst(LAST_INDEX) <= receivedIndex) {
+            long sizeBytes = unacknowledgedBatches.getFirst(SIZE_BYTES);
+            acknowledgedBatches
+                    .addRow()
+                    .setLast(SIZE_BYTES, sizeBytes)
+                    .setLast(SENT_NANOS, unacknowledgedBatches.getFirst(SENT_NANOS));
+            unacknowledgedBatches.removeFirst();
+            unacknowledgedBytes -= sizeBytes;
+            acknowledgedBytes += sizeBytes;
         }
     }
 
     private void removeExpiredBatches(long nowNanos) {
-        while (!acknowledgedBatches.isEmpty()
-                && nowNanos - acknowledgedBatches.getFirst().sentNanos() > INTERVAL_NANOS) {
-            acknowledgedBytes -= acknowledgedBatches.removeFirst().sizeBytes();
+        while (!acknowledgedBatches.isEmpty() && nowNanos - acknowledgedBatches.getFirst(SENT_NANOS) > INTERVAL_NANOS) {
+            acknowledgedBytes -= acknowledgedBatches.getFirst(SIZE_BYTES);
+            acknowledgedBatches.removeFirst();
         }
     }
 }

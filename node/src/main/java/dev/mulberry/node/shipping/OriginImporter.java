@@ -1,6 +1,7 @@
 package dev.mulberry.node.shipping;
 
 import dev.mulberry.clock.HybridTimestamp;
+import dev.mulberry.engine.CommandWriter;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventCodec;
 import dev.mulberry.engine.event.EventField;
@@ -46,13 +47,18 @@ final class OriginImporter {
     private boolean isCatchingUp;
 
     /** {@code importersByOrigin} holds the importers of all three logs by the time of the first poll. */
-    OriginImporter(Shard shard, int origin, OriginSubscription subscription, OriginImporter[] importersByOrigin) {
+    OriginImporter(
+            Shard shard,
+            CommandWriter commands,
+            int origin,
+            OriginSubscription subscription,
+            OriginImporter[] importersByOrigin) {
         this.shard = shard;
         this.origin = origin;
         this.subscription = subscription;
         this.queue = subscription.getQueue();
         this.importersByOrigin = importersByOrigin;
-        pending = new PendingImport(shard, origin);
+        pending = new PendingImport(shard, commands, origin);
         resetToCommitted();
     }
 
@@ -168,8 +174,7 @@ final class OriginImporter {
             }
         }
         if (endOffset > startOffset) {
-            pending.addEvents(batch, startOffset, endOffset, endIndex);
-            pending.proposeCommand();
+            pending.proposeWithEvents(batch, startOffset, endOffset, endIndex);
         }
         if (batch.getPosition() > endOffset) {
             pending.addEvents(batch, endOffset, batch.getPosition(), batch.getNextIndex() - 1);

@@ -4,6 +4,7 @@ import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.shard.Shard;
+import dev.mulberry.node.shipping.codec.Urgency;
 import dev.mulberry.storage.history.HistoryEvent;
 import dev.mulberry.storage.history.HistoryPage;
 import dev.mulberry.storage.history.HistoryQuery;
@@ -31,6 +32,7 @@ final class OutboundStream {
     private final Shard shard;
     private final ShippingSender sender;
     private final SiteLink link;
+    private final Runnable pollRequester;
     private final int origin;
     private final int maxBatchBytes;
     private final int maxPageBytes;
@@ -56,7 +58,8 @@ final class OutboundStream {
     private long readStartNanos;
     private long pausedUntilNanos;
 
-    OutboundStream(Shard shard, ShippingSender sender, SiteLink link, int origin) {
+    OutboundStream(Shard shard, ShippingSender sender, SiteLink link, int origin, Runnable pollRequester) {
+        this.pollRequester = pollRequester;
         this.shard = shard;
         this.sender = sender;
         this.link = link;
@@ -105,6 +108,10 @@ final class OutboundStream {
         return delivery.isDelayed();
     }
 
+    long getNextIndex() {
+        return nextIndex;
+    }
+
     boolean hasSendableEvents() {
         return hasRequestedEvents() && (pausedUntilNanos == 0 || getNowNanos() >= pausedUntilNanos);
     }
@@ -112,13 +119,13 @@ final class OutboundStream {
     /** Continues a paced backlog, and returns when its pause ends. Waiting for a tick as well would make it slower than its log grows. */
     long pollBacklog(long nowNanos) {
         if (pausedUntilNanos != 0 && nowNanos >= pausedUntilNanos && hasRequestedEvents()) {
-            sendNextBatch(/* isUrgent= */ false);
+            sendNextBatch(Urgency.NONE);
         }
         return pausedUntilNanos != 0 && hasRequestedEvents() ? Math.max(nowNanos, pausedUntilNanos) : Loop.NO_DEADLINE;
     }
 
     /** Sends one batch from memory, or starts to read one from disk. Requires {@link #hasSendableEvents}. */
-    void sendNextBatch(boolean isUrgent) {
+    void sendNextBatch(Urgency urgency) {
         OriginLog log = shard.getHistory().getLog(origin);
         if (!log.readRecent(nextIndex, event)) {
             long fromIndex = nextIndex;
@@ -138,13 +145,16 @@ final class OutboundStream {
             return;
         }
         long firstTimestamp = event.getTimestamp();
-        long index = nextIndex;
-        sender.startBatch(origin, index);
-        do {
-            sender.addToBatch(event);
-            index++;
-        } while (index <= limitIndex && sender.getBatchBytes() < maxBatchBytes && log.readRecent(index, event));
-        finishBatch(firstTimestamp, event.getTimestamp(), /* readNanos= */ 0, isUrgent);
+        sender.startBatch(origin, nextIndex);
+        sender.addToBatch(event, 1);
+        for (long index = nextIndex + 1;
+                index <= limitIndex
+                        && sender.getBatchBytes() < maxBatchBytes
+                        && log.readRecentRange(index, limitIndex, maxBatchBytes - sender.getBatchBytes(), event);
+                index = event.getIndex() + 1) {
+            sender.addToBatch(event, (int) (event.getIndex() - index + 1));
+        }
+        finishBatch(firstTimestamp, event.getTimestamp(), /* readNanos= */ 0, urgency);
     }
 
     private boolean hasRequestedEvents() {
@@ -155,7 +165,7 @@ final class OutboundStream {
 
     private void sendPage(long fromIndex, HistoryPage page) {
         isReading = false;
-        shard.requestPoll();
+        pollRequester.run();
         if (fromIndex != nextIndex || !hasSendableEvents()) {
             return;
         }
@@ -167,23 +177,23 @@ final class OutboundStream {
         }
         sender.startBatch(origin, fromIndex);
         for (int row = 0; row < page.getEventCount(); row++) {
-            sender.addToBatch(page.getEvent(row));
+            sender.addToBatch(page.getEvent(row), 1);
         }
         finishBatch(
                 page.getEvent(0).getTimestamp(),
                 page.getEvent(page.getEventCount() - 1).getTimestamp(),
                 getNowNanos() - readStartNanos,
-                /* isUrgent= */ false);
+                Urgency.NONE);
     }
 
-    private void finishBatch(long firstTimestamp, long lastTimestamp, long readNanos, boolean isUrgent) {
+    private void finishBatch(long firstTimestamp, long lastTimestamp, long readNanos, Urgency urgency) {
         int destination = Address.ofShard(link.getLeaderNodeId(), shard.getShardId());
         boolean isBacklog =
                 LogProgress.isBacklog(firstTimestamp, shard.getEngine().getLastTimestamp(origin));
         long nowNanos = getNowNanos();
         boolean isProbe = probeIndex != 0;
         boolean isBulk = isBacklog || isProbe || !liveWindow.hasCapacity(sender.getBatchBytes(), nowNanos);
-        int sentCount = sender.sendBatch(isBulk ? Address.toBulk(destination) : destination, isUrgent);
+        int sentCount = sender.sendBatch(isBulk ? Address.toBulk(destination) : destination, urgency);
         if (sentCount > 0 && !isProbe) {
             liveWindow.addBatch(nextIndex, nextIndex + sentCount - 1, sender.getBatchBytes(), nowNanos);
         }

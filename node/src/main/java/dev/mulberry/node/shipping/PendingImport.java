@@ -5,13 +5,14 @@ import dev.mulberry.engine.event.EventCodec;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.storage.RunningHash;
 import java.util.concurrent.atomic.LongAdder;
+import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 
 /** The next import command of one origin log. Its events may come from several batches. */
 final class PendingImport {
     private final MutableDirectBuffer events = new ExpandableArrayBuffer();
-    private final CommandWriter commands = new CommandWriter();
+    private final CommandWriter commands;
     private final Shard shard;
     private final int origin;
     private final LongAdder proposedEventCounter;
@@ -23,7 +24,8 @@ final class PendingImport {
     private int sourceSite;
     private int sourceIncarnation;
 
-    PendingImport(Shard shard, int origin) {
+    PendingImport(Shard shard, CommandWriter commands, int origin) {
+        this.commands = commands;
         this.shard = shard;
         this.origin = origin;
         proposedEventCounter = shard.getNodeContext().getCounters().getCounter("shipping_imported_events");
@@ -57,6 +59,21 @@ final class PendingImport {
     /** Adds the events of {@code batch} between two offsets. The last of them has {@code endIndex}. */
     void addEvents(ReceivedBatch batch, int startOffset, int endOffset, long endIndex) {
         events.putBytes(sizeBytes, batch.getEvents(), startOffset, endOffset - startOffset);
+        countEvents(batch, startOffset, endOffset, endIndex);
+    }
+
+    /** Like {@link #addEvents} and then {@link #proposeCommand}, but without a copy if there are no earlier events. */
+    void proposeWithEvents(ReceivedBatch batch, int startOffset, int endOffset, long endIndex) {
+        if (sizeBytes == 0) {
+            countEvents(batch, startOffset, endOffset, endIndex);
+            proposePrefix(lastIndex, lastHash, batch.getEvents(), startOffset, sizeBytes);
+        } else {
+            addEvents(batch, startOffset, endOffset, endIndex);
+            proposeCommand();
+        }
+    }
+
+    private void countEvents(ReceivedBatch batch, int startOffset, int endOffset, long endIndex) {
         sizeBytes += endOffset - startOffset;
         lastIndex = endIndex;
         lastHash = endOffset == batch.getSizeBytes()
@@ -67,7 +84,7 @@ final class PendingImport {
     }
 
     void proposeCommand() {
-        proposePrefix(lastIndex, lastHash, sizeBytes);
+        proposePrefix(lastIndex, lastHash, events, 0, sizeBytes);
     }
 
     /** Proposes the events up to {@code endIndex}, which must be one of them, and keeps the rest. */
@@ -79,11 +96,11 @@ final class PendingImport {
             hash = RunningHash.extend(hash, events, offset, length);
             offset += length;
         }
-        proposePrefix(endIndex, hash, offset);
+        proposePrefix(endIndex, hash, events, 0, offset);
         events.putBytes(0, events, offset, sizeBytes);
     }
 
-    private void proposePrefix(long endIndex, long endHash, int prefixBytes) {
+    private void proposePrefix(long endIndex, long endHash, DirectBuffer source, int offset, int prefixBytes) {
         int length = commands.writeImport(
                 origin,
                 sourceSite,
@@ -91,8 +108,8 @@ final class PendingImport {
                 proposedIndex + 1,
                 proposedHash,
                 endHash,
-                events,
-                0,
+                source,
+                offset,
                 prefixBytes);
         shard.propose(commands.getBuffer(), 0, length);
         proposedEventCounter.add(endIndex - proposedIndex);

@@ -54,6 +54,10 @@ final class RestrictionBarrier {
         }
     }
 
+    boolean hasHeldBatches() {
+        return !heldBatches.isEmpty();
+    }
+
     void releaseBatches() {
         while (!heldBatches.isEmpty()) {
             HeldBatch batch = heldBatches.getFirst();

@@ -1,5 +1,6 @@
 package dev.mulberry.node.shipping;
 
+import dev.mulberry.engine.CommandWriter;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.ImportResult;
 import dev.mulberry.node.runtime.Counters;
@@ -7,6 +8,7 @@ import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.node.shipping.codec.EventBatchDecoder;
+import dev.mulberry.node.shipping.codec.Urgency;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -31,17 +33,22 @@ final class ShardImporter {
     private long nextAlarmNanos;
     private long importDeadlineNanos = Loop.NO_DEADLINE;
     private long quietFromNanos;
-    private boolean hasQueuedEvents;
-    private boolean hasUrgentBatch;
+    private long earliestTickNanos;
 
-    ShardImporter(Shard shard, SiteLinkPair links, ShippingTicks ticks) {
+    /** One bit for each origin that may have unproposed events. */
+    private int queuedOriginMask;
+
+    private boolean hasUrgentBatch;
+    private boolean hasConfirmationRequest;
+
+    ShardImporter(Shard shard, CommandWriter commands, SiteLinkPair links, ShippingTicks ticks) {
         this.ticks = ticks;
         this.shard = shard;
         this.links = links;
         Arrays.setAll(
                 importersByOrigin,
                 origin -> new OriginImporter(
-                        shard, origin, new OriginSubscription(shard, links, origin), importersByOrigin));
+                        shard, commands, origin, new OriginSubscription(shard, links, origin), importersByOrigin));
         Counters counters = shard.getNodeContext().getCounters();
         rejectedImportCounter = counters.getCounter("shipping_rejected_imports");
         futureTimestampCounter = counters.getCounter("shipping_future_timestamps");
@@ -57,8 +64,9 @@ final class ShardImporter {
 
     void onEventBatch(int sourceSite, EventBatchDecoder batch, DirectBuffer events) {
         getSubscription(batch.origin()).onEventBatch(sourceSite, batch, events);
-        hasQueuedEvents = true;
-        hasUrgentBatch |= batch.urgent() == 1;
+        queuedOriginMask |= 1 << batch.origin();
+        hasUrgentBatch |= batch.urgency() != Urgency.NONE;
+        hasConfirmationRequest |= batch.urgency() == Urgency.CONFIRM;
     }
 
     void onImport(int origin, ImportResult result) {
@@ -72,16 +80,25 @@ final class ShardImporter {
 
     /** Proposes what can be imported if that is due, and returns whether it was. */
     boolean importIfDue(long nowNanos) {
-        boolean isDue =
-                hasQueuedEvents && (hasUrgentBatch || nowNanos >= Math.min(importDeadlineNanos, quietFromNanos));
+        if (queuedOriginMask == 0) {
+            return false;
+        }
+        boolean isDue = hasUrgentBatch || nowNanos >= Math.min(importDeadlineNanos, quietFromNanos);
         if (isDue) {
             proposeImports(nowNanos);
+            sampleCommitLatency(nowNanos);
         }
-        if (hasQueuedEvents) {
-            importDeadlineNanos = Math.min(importDeadlineNanos, ticks.computeNextImportTick(nowNanos));
+        if (queuedOriginMask != 0) {
+            // Events that a round has left over wait for no peer.
+            long tickNanos = Math.max(ticks.computeNextImportTick(nowNanos), isDue ? 0 : earliestTickNanos);
+            importDeadlineNanos = Math.min(importDeadlineNanos, tickNanos);
         }
-        catchUp.sampleLatency(shard.getProposedBytes(), shard.getUnappliedBytes(), nowNanos);
         return isDue;
+    }
+
+    /** Call after proposals and after applied entries. */
+    void sampleCommitLatency(long nowNanos) {
+        catchUp.sampleLatency(shard.getProposedBytes(), shard.getUnappliedBytes(), nowNanos);
     }
 
     long getDeadlineNanos() {
@@ -175,26 +192,35 @@ final class ShardImporter {
 
     /** Progress in one log may unblock another. */
     private void proposeImports(long nowNanos) {
-        for (OriginImporter importer : importersByOrigin) {
-            importer.getPacer().limitCredit(Math.min(importDeadlineNanos, nowNanos));
+        for (int mask = queuedOriginMask; mask != 0; mask &= mask - 1) {
+            getFirstImporter(mask).getPacer().limitCredit(Math.min(importDeadlineNanos, nowNanos));
         }
         for (boolean hasProgressed = true; hasProgressed; ) {
             hasProgressed = false;
-            for (OriginImporter importer : importersByOrigin) {
-                hasProgressed |= importer.proposeNextEvents(nowNanos);
+            for (int mask = queuedOriginMask; mask != 0; mask &= mask - 1) {
+                hasProgressed |= getFirstImporter(mask).proposeNextEvents(nowNanos);
             }
+        }
+        if (hasConfirmationRequest) {
+            earliestTickNanos = ticks.computeNextRequestTimeout(nowNanos);
         }
         hasUrgentBatch = false;
-        hasQueuedEvents = false;
+        hasConfirmationRequest = false;
         importDeadlineNanos = Loop.NO_DEADLINE;
         quietFromNanos = nowNanos + ShippingTicks.QUIET_NANOS;
-        for (OriginImporter importer : importersByOrigin) {
+        for (int mask = queuedOriginMask; mask != 0; mask &= mask - 1) {
+            OriginImporter importer = getFirstImporter(mask);
             if (importer.hasUnproposedEvents()) {
-                hasQueuedEvents = true;
                 importDeadlineNanos =
                         Math.min(importDeadlineNanos, importer.getPacer().getDeadlineNanos(nowNanos));
+            } else {
+                queuedOriginMask &= ~Integer.lowestOneBit(mask);
             }
         }
+    }
+
+    private OriginImporter getFirstImporter(int originMask) {
+        return importersByOrigin[Integer.numberOfTrailingZeros(originMask)];
     }
 
     private float getSharedSpeed(SiteLink link) {

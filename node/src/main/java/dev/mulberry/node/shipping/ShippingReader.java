@@ -22,7 +22,7 @@ final class ShippingReader {
     interface Handler {
         void onHeartbeat(int source, Heartbeat heartbeat);
 
-        /** {@code batch} and {@code events} are valid only during the call. The events are unchecked. */
+        /** {@code batch} and {@code events} are valid only during the call. The events are unchecked, and may be empty. */
         void onEventBatch(int source, EventBatchDecoder batch, DirectBuffer events);
 
         void onEarlyCancel(int source, int senderIncarnation, PendingCancel cancel);
@@ -35,14 +35,9 @@ final class ShippingReader {
     private final EventBatchDecoder batch = new EventBatchDecoder();
     private final EarlyCancelsDecoder earlyCancels = new EarlyCancelsDecoder();
     private final DirectBuffer events = new UnsafeBuffer();
-    private final Handler handler;
 
-    ShippingReader(Handler handler) {
-        this.handler = handler;
-    }
-
-    /** Passes a message, whose header must be complete, to the handler. A malformed or unknown one is ignored. */
-    void readMessage(int source, DirectBuffer buffer, int offset, int length) {
+    /** Passes a message, whose header must be complete, to {@code handler}. A malformed or unknown one is ignored. */
+    void readMessage(int source, DirectBuffer buffer, int offset, int length, Handler handler) {
         int blockLength = header.wrap(buffer, offset).blockLength();
         int tailLength = length - MessageHeaderDecoder.ENCODED_LENGTH - blockLength;
         int templateId = header.templateId();
@@ -51,30 +46,31 @@ final class ShippingReader {
         }
         if (templateId == EventBatchDecoder.TEMPLATE_ID && blockLength >= EventBatchDecoder.BLOCK_LENGTH) {
             batch.wrapAndApplyHeader(buffer, offset, header);
-            readEventBatch(source, tailLength - EventBatchDecoder.eventsHeaderLength());
+            readEventBatch(handler, source, tailLength - EventBatchDecoder.eventsHeaderLength());
         } else if (templateId == HeartbeatDecoder.TEMPLATE_ID && blockLength >= HeartbeatDecoder.BLOCK_LENGTH) {
             heartbeat.wrapAndApplyHeader(buffer, offset, header);
             handler.onHeartbeat(source, readHeartbeat());
         } else if (templateId == EarlyCancelsDecoder.TEMPLATE_ID && blockLength >= EarlyCancelsDecoder.BLOCK_LENGTH) {
             earlyCancels.wrapAndApplyHeader(buffer, offset, header);
-            readEarlyCancels(source, tailLength - EarlyCancelsDecoder.CancelsDecoder.HEADER_SIZE);
+            readEarlyCancels(handler, source, tailLength - EarlyCancelsDecoder.CancelsDecoder.HEADER_SIZE);
         } else if (templateId == EarlyMassCancelsDecoder.TEMPLATE_ID
                 && blockLength >= EarlyMassCancelsDecoder.BLOCK_LENGTH) {
             readEarlyMassCancels(
+                    handler,
                     source,
                     new EarlyMassCancelsDecoder().wrapAndApplyHeader(buffer, offset, header),
                     tailLength - MassCancelsDecoder.HEADER_SIZE);
         }
     }
 
-    private void readEventBatch(int source, int availableBytes) {
-        if (availableBytes > 0 && batch.eventsLength() == availableBytes && batch.origin() < NodeId.MAX_SITE_COUNT) {
+    private void readEventBatch(Handler handler, int source, int availableBytes) {
+        if (availableBytes >= 0 && batch.eventsLength() == availableBytes && batch.origin() < NodeId.MAX_SITE_COUNT) {
             batch.wrapEvents(events);
             handler.onEventBatch(source, batch, events);
         }
     }
 
-    private void readEarlyCancels(int source, int availableBytes) {
+    private void readEarlyCancels(Handler handler, int source, int availableBytes) {
         if (availableBytes < 0) {
             return;
         }
@@ -92,7 +88,8 @@ final class ShippingReader {
         }
     }
 
-    private void readEarlyMassCancels(int source, EarlyMassCancelsDecoder message, int availableBytes) {
+    private void readEarlyMassCancels(
+            Handler handler, int source, EarlyMassCancelsDecoder message, int availableBytes) {
         if (availableBytes < 0) {
             return;
         }

@@ -13,12 +13,12 @@ import dev.mulberry.node.shipping.codec.EventBatchEncoder;
 import dev.mulberry.node.shipping.codec.HeartbeatEncoder;
 import dev.mulberry.node.shipping.codec.MessageHeaderEncoder;
 import dev.mulberry.node.shipping.codec.SiteProgressEncoder;
+import dev.mulberry.node.shipping.codec.Urgency;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.storage.history.HistoryEvent;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.agrona.ExpandableArrayBuffer;
-import org.agrona.MutableDirectBuffer;
 
 /** Encodes and sends the messages of {@code shipping.xml} for one shard replica, one message at a time. */
 final class ShippingSender {
@@ -26,18 +26,21 @@ final class ShippingSender {
             MessageHeaderEncoder.ENCODED_LENGTH + EventBatchEncoder.BLOCK_LENGTH;
     private static final int EVENTS_OFFSET = EVENTS_LENGTH_OFFSET + EventBatchEncoder.eventsHeaderLength();
 
-    private final MutableDirectBuffer output = new ExpandableArrayBuffer();
-    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
-    private final HeartbeatEncoder heartbeatEncoder = new HeartbeatEncoder();
-    private final EventBatchEncoder batchEncoder = new EventBatchEncoder();
-    private final EarlyCancelsEncoder cancelsEncoder = new EarlyCancelsEncoder();
+    private final ExpandableArrayBuffer output;
+    private final MessageHeaderEncoder header;
+    private final HeartbeatEncoder heartbeatEncoder;
+    private final EventBatchEncoder batchEncoder;
     private final Shard shard;
     private final LongAdder sentEventCounter;
     private final LongAdder sentByteCounter;
     private int batchBytes;
     private int batchEventCount;
 
-    ShippingSender(Shard shard) {
+    ShippingSender(Shard shard, ShippingCodecs codecs) {
+        output = codecs.output;
+        header = codecs.header;
+        heartbeatEncoder = codecs.heartbeatEncoder;
+        batchEncoder = codecs.batchEncoder;
         this.shard = shard;
         Counters counters = shard.getNodeContext().getCounters();
         sentEventCounter = counters.getCounter("shipping_sent_events");
@@ -49,16 +52,18 @@ final class ShippingSender {
                 .wrapAndApplyHeader(output, 0, header)
                 .origin((short) origin)
                 .senderIncarnation(getIncarnation())
-                .firstIndex(firstIndex);
+                .firstIndex(firstIndex)
+                .lastHash(0);
         batchBytes = 0;
         batchEventCount = 0;
     }
 
-    void addToBatch(HistoryEvent event) {
+    /** Adds {@code eventCount} events, whose bytes and last position {@code event} holds. */
+    void addToBatch(HistoryEvent event, int eventCount) {
         output.putBytes(EVENTS_OFFSET + batchBytes, event.getBuffer(), event.getOffset(), event.getLength());
         batchEncoder.lastHash(event.getRunningHash());
         batchBytes += event.getLength();
-        batchEventCount++;
+        batchEventCount += eventCount;
     }
 
     int getBatchBytes() {
@@ -67,7 +72,7 @@ final class ShippingSender {
 
     /** Returns the number of events sent, which is 0 if the transport dropped the batch, or if this node cannot name all the
      * operator's changes that the shard has applied. */
-    int sendBatch(int destination, boolean isUrgent) {
+    int sendBatch(int destination, Urgency urgency) {
         ReferenceData data = shard.getNodeContext().getReferenceData();
         if (data.getVersion() < shard.getEngine().getControlVersion()) {
             return 0;
@@ -78,16 +83,22 @@ final class ShippingSender {
         batchEncoder
                 .importedPosition(LogPosition.pack(
                         shard.getEngine().getIncarnationAt(receiverSite, importedIndex), importedIndex))
-                .urgent((short) (isUrgent ? 1 : 0))
+                .urgency(urgency)
                 .restrictionSequenceA(restrictions.sequenceA())
                 .restrictionSequenceB(restrictions.sequenceB())
                 .restrictionSequenceC(restrictions.sequenceC());
         output.putInt(EVENTS_LENGTH_OFFSET, batchBytes, EventBatchEncoder.BYTE_ORDER);
-        if (batchEventCount == 0 || !sendOutput(destination, EVENTS_OFFSET + batchBytes)) {
+        if (!sendOutput(destination, EVENTS_OFFSET + batchBytes)) {
             return 0;
         }
         sentEventCounter.add(batchEventCount);
         return batchEventCount;
+    }
+
+    /** Sends a batch without events, for its {@code importedPosition}. */
+    void sendImportedPosition(int destination) {
+        startBatch(shard.getNodeContext().getSite(), /* firstIndex= */ 0);
+        sendBatch(destination, Urgency.NONE);
     }
 
     void sendHeartbeat(List<Integer> nodeIds, Heartbeat heartbeat) {
@@ -115,6 +126,7 @@ final class ShippingSender {
     }
 
     void sendEarlyCancels(int destination, List<PendingCancel> cancels) {
+        EarlyCancelsEncoder cancelsEncoder = new EarlyCancelsEncoder();
         EarlyCancelsEncoder.CancelsEncoder group = cancelsEncoder
                 .wrapAndApplyHeader(output, 0, header)
                 .senderIncarnation(getIncarnation())

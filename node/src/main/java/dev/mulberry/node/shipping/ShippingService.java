@@ -19,18 +19,21 @@ import org.jspecify.annotations.Nullable;
 public final class ShippingService implements ShardService {
     private final Shard shard;
     private final SiteLinkTable statusTable;
-    private final ShippingReader reader = new ShippingReader(new MessageHandler());
+    private final MessageHandler handler = new MessageHandler();
+    private final ShippingReader reader;
     private final ShippingSender sender;
-    private final CommandWriter commands = new CommandWriter();
+    private final CommandWriter commands;
     private final DiskReserveGuard diskGuard;
     private final UnappliedMassCancels unappliedMassCancels;
     private final LongAdder earlyCancelCounter;
     private @Nullable LeaderSession session;
 
-    public ShippingService(Shard shard, SiteLinkTable statusTable) {
+    public ShippingService(Shard shard, ShippingCodecs codecs, SiteLinkTable statusTable) {
         this.shard = shard;
         this.statusTable = statusTable;
-        sender = new ShippingSender(shard);
+        reader = codecs.reader;
+        commands = codecs.commands;
+        sender = new ShippingSender(shard, codecs);
         diskGuard = new DiskReserveGuard(shard);
         unappliedMassCancels = new UnappliedMassCancels(shard);
         earlyCancelCounter = shard.getNodeContext().getCounters().getCounter("shipping_early_cancels");
@@ -42,18 +45,23 @@ public final class ShippingService implements ShardService {
     }
 
     @Override
+    public boolean pollsBeforeEachEntry() {
+        return false;
+    }
+
+    @Override
     public int getSchemaId() {
         return EventBatchDecoder.SCHEMA_ID;
     }
 
     @Override
     public void onMessage(int source, DirectBuffer buffer, int offset, int length) {
-        reader.readMessage(source, buffer, offset, length);
+        reader.readMessage(source, buffer, offset, length, handler);
     }
 
     @Override
     public void onLeadershipGained() {
-        session = new LeaderSession(shard, sender, statusTable, getMonotonicNanos());
+        session = new LeaderSession(shard, sender, commands, statusTable, getMonotonicNanos());
     }
 
     @Override
@@ -68,7 +76,7 @@ public final class ShippingService implements ShardService {
     @Override
     public void onEvent(int origin, long index, long runningHash, Event event) {
         if (session != null) {
-            session.onEvent(origin, event);
+            session.onEvent(origin, index, event);
         }
     }
 
@@ -80,8 +88,19 @@ public final class ShippingService implements ShardService {
     }
 
     @Override
+    public void onCancelDeferred(int accountId, long requestId, int instrumentId, long targetRequestId) {
+        if (session != null) {
+            session.requestExport();
+        }
+    }
+
+    @Override
+    public long onEntriesApplied(long nowNanos) {
+        return session == null ? Loop.NO_DEADLINE : session.onEntriesApplied(nowNanos);
+    }
+
+    @Override
     public long poll(long nowNanos) {
-        unappliedMassCancels.removeApplied();
         return session == null ? Loop.NO_DEADLINE : session.poll(nowNanos);
     }
 

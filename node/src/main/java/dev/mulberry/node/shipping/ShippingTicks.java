@@ -5,8 +5,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The grid on a node's monotonic clock that paces one shard's shipping. Shards send on common ticks, and so share one write per
- * peer. They import half an interval earlier, so that both peers' batches share one entry and one acknowledgement, which has
- * usually been committed by the sending tick.
+ * peer. A batch with fills asks one of the two peers for an immediate import, which takes the other site's waiting batch along.
+ * Without such requests a shard imports half an interval before it sends, so that both peers' batches share one entry.
  *
  * <p>On a busy node, a shard uses only every second or third tick, and the shards import at different times. Otherwise orders
  * would wait behind the imports of all shards at once. See journal/decisions/pacing.md.
@@ -18,6 +18,8 @@ final class ShippingTicks {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
     private static final int MAX_SKIPPED_TICK_COUNT = 2;
     private static final int IMPORT_PHASE_COUNT = 7;
+    private static final int CHECK_PHASE_COUNT = 5;
+    private static final double MIN_STAGGERED_BUSY_SHARE = 0.15;
 
     private final int shardId;
     private long intervalNanos;
@@ -41,6 +43,20 @@ final class ShippingTicks {
 
     long computeNextImportTick(long nowNanos) {
         return Loop.computeNextTick(nowNanos + importPhaseNanos, intervalNanos) - importPhaseNanos;
+    }
+
+    /** Returns until when imports wait for the next request of a peer that has just made one, and ships on a grid like this. */
+    long computeNextRequestTimeout(long nowNanos) {
+        return nowNanos + intervalNanos + TICK_NANOS / 4;
+    }
+
+    /** The shards of an idle node share a wake-up for their checks. On a busy one, they would delay orders by a millisecond. */
+    long computeNextCheck(double nodeBusyShare, long nowNanos) {
+        long checkIntervalNanos = LeaderSession.HEARTBEAT_INTERVAL_NANOS;
+        long phaseNanos = nodeBusyShare < MIN_STAGGERED_BUSY_SHARE
+                ? 0
+                : shardId % CHECK_PHASE_COUNT * checkIntervalNanos / CHECK_PHASE_COUNT + 2 * TICK_NANOS;
+        return Loop.computeNextTick(nowNanos + phaseNanos, checkIntervalNanos) - phaseNanos;
     }
 
     long computeNextSendTick(long nowNanos) {

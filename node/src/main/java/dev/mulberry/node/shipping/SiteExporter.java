@@ -3,11 +3,14 @@ package dev.mulberry.node.shipping;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shard.Shard;
+import dev.mulberry.node.shipping.codec.Urgency;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
  * Decides when to send to one other site. Events wait for the next of the {@link ShippingTicks}, unless an order is waiting
@@ -19,6 +22,7 @@ final class SiteExporter {
     private final Shard shard;
     private final SiteLink link;
     private final ShippingTicks ticks;
+    private final int localSite;
     private final OutboundStream[] streamsByOrigin = new OutboundStream[NodeId.MAX_SITE_COUNT];
     private final ImportLag[] lagsByOrigin = new ImportLag[NodeId.MAX_SITE_COUNT];
     private final CancelForwarder cancelForwarder;
@@ -28,11 +32,12 @@ final class SiteExporter {
     private boolean hasUrgentEvent;
     private boolean hasCancel;
 
-    SiteExporter(Shard shard, ShippingSender sender, SiteLink link, ShippingTicks ticks) {
+    SiteExporter(Shard shard, ShippingSender sender, SiteLink link, ShippingTicks ticks, Runnable pollRequester) {
         this.ticks = ticks;
         this.shard = shard;
         this.link = link;
-        Arrays.setAll(streamsByOrigin, origin -> new OutboundStream(shard, sender, link, origin));
+        localSite = shard.getNodeContext().getSite();
+        Arrays.setAll(streamsByOrigin, origin -> new OutboundStream(shard, sender, link, origin, pollRequester));
         Arrays.setAll(lagsByOrigin, _ -> new ImportLag());
         cancelForwarder = new CancelForwarder(shard, sender, link);
         deferredForwarder = new DeferredMassCancelForwarder(shard, sender, link);
@@ -69,23 +74,42 @@ final class SiteExporter {
     }
 
     boolean isArchiveMissing() {
-        return Arrays.stream(streamsByOrigin).anyMatch(OutboundStream::isArchiveMissing);
+        return hasStream(OutboundStream::isArchiveMissing);
     }
 
     boolean isDeliveryDelayed() {
-        return Arrays.stream(streamsByOrigin).anyMatch(OutboundStream::isDeliveryDelayed);
+        return hasStream(OutboundStream::isDeliveryDelayed);
     }
 
-    void onEvent(int origin, Event event) {
-        if (CancelForwarder.isCancel(event.getType()) && isRequested(origin)) {
+    /** Returns whether events of {@code type} may have to be sent before the next tick, and so need {@link #onEvent}. */
+    static boolean mayBeUrgent(EventType type) {
+        return switch (type) {
+            case REDUCTION_STARTED, ORDER_QUEUED, QUOTA_REQUESTED, TRANSFER, RELEASE -> true;
+            default -> CancelForwarder.isCancel(type);
+        };
+    }
+
+    /** Takes an event that {@link #mayBeUrgent}, and returns whether it needs a poll. */
+    boolean onEvent(int origin, Event event) {
+        if (CancelForwarder.isCancel(event.getType())) {
+            if (!isRequested(origin)) {
+                return false;
+            }
             hasCancel = true;
             cancelForwarder.onCancelEvent(origin, event);
-        } else if (isUrgent(event) && isRequested(origin)) {
-            hasUrgentEvent = true;
+            return true;
         }
+        hasUrgentEvent |= isUrgent(event) && isRequested(origin);
+        return hasUrgentEvent;
     }
 
-    long poll(long nowNanos) {
+    /** Returns whether new events will be sent at the deadline of the last poll, without another. */
+    boolean isSendScheduled() {
+        return sendDeadlineNanos != Loop.NO_DEADLINE;
+    }
+
+    /** @param confirmationIndex the last local event whose confirmation this site is asked for, or 0 */
+    long poll(long confirmationIndex, long nowNanos) {
         // The backlog waits, because it may start with the target of one of these cancels.
         if (cancelForwarder.isInFirstScan()) {
             cancelForwarder.scanNextRows(nowNanos);
@@ -96,7 +120,7 @@ final class SiteExporter {
         }
         hasUrgentEvent |= hasCancel && nowNanos >= quietFromNanos;
         if (hasUrgentEvent || nowNanos >= sendDeadlineNanos) {
-            sendBatches(nowNanos);
+            sendBatches(confirmationIndex, nowNanos);
             sendDeadlineNanos = hasSendableEvents() ? nowNanos : Loop.NO_DEADLINE;
         }
         cancelForwarder.flushCancels();
@@ -110,15 +134,18 @@ final class SiteExporter {
         return deadlineNanos;
     }
 
-    private void sendBatches(long nowNanos) {
+    private void sendBatches(long confirmationIndex, long nowNanos) {
         if (cancelForwarder.isScanDue(nowNanos)) {
             cancelForwarder.scanNextRows(nowNanos);
         }
         // A saturated loop polls rarely, and would fall behind at one batch per poll.
         long batchCount = 1 + Math.max(0, nowNanos - sendDeadlineNanos) / LATENESS_PER_BATCH_NANOS;
-        for (OutboundStream stream : streamsByOrigin) {
+        Urgency urgency = hasUrgentEvent ? Urgency.IMPORT : Urgency.NONE;
+        for (int origin = 0; origin < streamsByOrigin.length; origin++) {
+            OutboundStream stream = streamsByOrigin[origin];
             for (int count = 0; count < batchCount && stream.hasSendableEvents(); count++) {
-                stream.sendNextBatch(hasUrgentEvent);
+                boolean needsConfirmation = origin == localSite && stream.getNextIndex() <= confirmationIndex;
+                stream.sendNextBatch(needsConfirmation ? Urgency.CONFIRM : urgency);
             }
         }
         hasUrgentEvent = false;
@@ -127,8 +154,12 @@ final class SiteExporter {
     }
 
     private boolean hasSendableEvents() {
+        return hasStream(OutboundStream::hasSendableEvents);
+    }
+
+    private boolean hasStream(Predicate<OutboundStream> condition) {
         for (OutboundStream stream : streamsByOrigin) {
-            if (stream.hasSendableEvents()) {
+            if (condition.test(stream)) {
                 return true;
             }
         }
@@ -141,10 +172,7 @@ final class SiteExporter {
 
     /** A queued order may be waiting for a release of its own site's reserve, which either peer can acknowledge. */
     private boolean isUrgent(Event event) {
-        return switch (event.getType()) {
-            case REDUCTION_STARTED, ORDER_QUEUED, QUOTA_REQUESTED -> true;
-            case TRANSFER, RELEASE -> event.get(EventField.SITE) == link.getSite();
-            default -> false;
-        };
+        boolean namesRecipient = event.getType() == EventType.TRANSFER || event.getType() == EventType.RELEASE;
+        return !namesRecipient || event.get(EventField.SITE) == link.getSite();
     }
 }

@@ -29,7 +29,7 @@ final class UnappliedMassCancels {
         proposedBytesByMassCancel.put(massCancel, shard.getProposedBytes());
     }
 
-    void removeApplied() {
+    private void removeApplied() {
         while (!proposedBytesByMassCancel.isEmpty()
                 && proposedBytesByMassCancel.firstEntry().getValue()
                         <= shard.getProposedBytes() - shard.getUnappliedBytes()) {

@@ -4,8 +4,8 @@ import dev.mulberry.clock.HybridTimestamp;
 import dev.mulberry.engine.CommandWriter;
 import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.engine.event.Event;
+import dev.mulberry.node.feed.FeedLoopState;
 import dev.mulberry.node.feed.FeedService;
-import dev.mulberry.node.feed.ReadScheduler;
 import dev.mulberry.node.replica.codec.LeaderAnnouncementEncoder;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.FixedLoopContext;
@@ -14,6 +14,7 @@ import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shard.InMemoryLeader;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.raft.RaftCodecs;
 import dev.mulberry.raft.RaftGroup;
 import dev.mulberry.raft.RaftSettings;
 import dev.mulberry.raft.SnapshotMetadata;
@@ -66,8 +67,9 @@ final class FakeLeader extends InMemoryLeader {
         node = venue.getNode(NodeId.of(site, term++ % 3 + 1));
         loop = new FixedLoopContext(Address.ofShard(node.getNodeId(), 0), venue, venue, executor, venue.random);
         SnapshotMetadata metadata = new SnapshotMetadata(1, term, SnapshotMetadata.EMPTY.configuration());
-        raftGroup = new RaftGroup(node.getNodeId(), RaftSettings.DEFAULTS, null, venue.random, metadata);
-        service = new FeedService(this, new ReadScheduler());
+        raftGroup =
+                new RaftGroup(node.getNodeId(), RaftSettings.DEFAULTS, new RaftCodecs(), null, venue.random, metadata);
+        service = new FeedService(this, new FeedLoopState());
         service.onLeadershipGained();
         announceLeadership();
     }
@@ -99,6 +101,7 @@ final class FakeLeader extends InMemoryLeader {
             }
             entry.writeHeader(stamping ? venue.getWallNanos() : HybridTimestamp.UNSTAMPED, nowNanos, true);
             engine.apply(entry.getBuffer(), 0, entry.getLength());
+            venue.meter.measureCall(() -> service.onEntriesApplied(nowNanos));
         }
     }
 

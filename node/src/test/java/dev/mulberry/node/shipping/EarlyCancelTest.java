@@ -123,7 +123,7 @@ class EarlyCancelTest {
         int destination = Address.ofShard(sites.getShard(B).getNodeContext().getNodeId(), 0);
         List<PendingMassCancel> copies = List.of(PendingMassCancel.createApplied(1, 7, 0, 9));
         for (int site : List.of(A, C, A, C)) {
-            new ShippingSender(sites.getShard(site)).sendEarlyMassCancels(destination, copies);
+            new ShippingSender(sites.getShard(site), new ShippingCodecs()).sendEarlyMassCancels(destination, copies);
         }
 
         sites.advanceMillis(200);

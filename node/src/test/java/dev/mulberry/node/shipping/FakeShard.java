@@ -17,6 +17,7 @@ import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.node.shard.InMemoryLeader;
+import dev.mulberry.raft.RaftCodecs;
 import dev.mulberry.raft.RaftGroup;
 import dev.mulberry.raft.RaftSettings;
 import dev.mulberry.raft.SnapshotMetadata;
@@ -56,8 +57,13 @@ final class FakeShard extends InMemoryLeader {
         super(site, 0, sites.bufferScale);
         this.sites = sites;
         this.site = site;
-        raftGroup =
-                new RaftGroup(NodeId.of(site, 1), RaftSettings.DEFAULTS, null, sites.random, SnapshotMetadata.EMPTY);
+        raftGroup = new RaftGroup(
+                NodeId.of(site, 1),
+                RaftSettings.DEFAULTS,
+                new RaftCodecs(),
+                null,
+                sites.random,
+                SnapshotMetadata.EMPTY);
         startService(1);
         committedEntries.forEach(this::applyEntry);
         service.onLeadershipGained();
@@ -155,6 +161,16 @@ final class FakeShard extends InMemoryLeader {
     }
 
     @Override
+    public void onCancelDeferred(int accountId, long requestId, int instrumentId, long targetRequestId) {
+        service.onCancelDeferred(accountId, requestId, instrumentId, targetRequestId);
+    }
+
+    @Override
+    public void onControlCommandApplied() {
+        requestPoll();
+    }
+
+    @Override
     public int getShardId() {
         return 0;
     }
@@ -215,7 +231,7 @@ final class FakeShard extends InMemoryLeader {
     private void applyEntry(byte[] bytes) {
         commandLog.add(bytes);
         engine.apply(new UnsafeBuffer(bytes), 0, bytes.length);
-        requestPoll();
+        deadlineNanos = Math.min(deadlineNanos, service.onEntriesApplied(sites.getMonotonicNanos()));
     }
 
     private void startService(int nodeNumber) {
@@ -236,7 +252,7 @@ final class FakeShard extends InMemoryLeader {
             int length = commands.writeControlVersion(sites.referenceData.getVersion());
             propose(commands.getBuffer(), 0, length);
         }
-        service = new ShippingService(this, statusTable);
+        service = new ShippingService(this, new ShippingCodecs(), statusTable);
         requestPoll();
     }
 }

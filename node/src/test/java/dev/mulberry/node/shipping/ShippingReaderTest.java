@@ -91,6 +91,6 @@ class ShippingReaderTest implements ShippingReader.Handler {
     }
 
     private void readMessage(ByteBuffer message) {
-        new ShippingReader(this).readMessage(0, new UnsafeBuffer(message), 0, message.position());
+        new ShippingReader().readMessage(0, new UnsafeBuffer(message), 0, message.position(), this);
     }
 }

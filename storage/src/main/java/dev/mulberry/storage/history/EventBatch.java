@@ -53,11 +53,27 @@ public final class EventBatch {
         int start = Objects.checkIndex(row, eventCount) * ROW_WORDS;
         long accounts = rows[start + ACCOUNTS];
         long instrumentAndEndOffset = rows[start + INSTRUMENT_AND_END_OFFSET];
-        int offset = row == 0 ? 0 : (int) rows[start - ROW_WORDS + INSTRUMENT_AND_END_OFFSET];
+        int offset = row == 0 ? 0 : getEndOffset(row - 1);
         return event.setPosition(rows[start + INDEX], rows[start + RUNNING_HASH])
                 .setTimestamp(rows[start + TIMESTAMP])
                 .setKeys(getHighInt(accounts), (int) accounts, getHighInt(instrumentAndEndOffset))
                 .setBytes(payload, offset, (int) instrumentAndEndOffset - offset);
+    }
+
+    /**
+     * Points {@code events} at the bytes from {@code firstRow} through the first row that brings them to {@code maxBytes}, or
+     * {@code maxRow} at most. Its other fields are those of that last row.
+     */
+    void getEvents(int firstRow, int maxRow, int maxBytes, HistoryEvent events) {
+        int offset = firstRow == 0 ? 0 : getEndOffset(firstRow - 1);
+        int lastRow = maxRow;
+        if (getEndOffset(maxRow) - offset > maxBytes) {
+            lastRow = firstRow;
+            while (getEndOffset(lastRow) - offset < maxBytes) {
+                lastRow++;
+            }
+        }
+        getEvent(lastRow, events).setBytes(payload, offset, getEndOffset(lastRow) - offset);
     }
 
     public int getEventCount() {
@@ -90,6 +106,10 @@ public final class EventBatch {
     public void clear() {
         eventCount = 0;
         payloadBytes = 0;
+    }
+
+    private int getEndOffset(int row) {
+        return (int) rows[row * ROW_WORDS + INSTRUMENT_AND_END_OFFSET];
     }
 
     private static long packInts(int high, int low) {

@@ -30,6 +30,7 @@ public final class OriginLog {
     private final HistoryArchive archive;
     private final ArchiveReader archiveReader;
     private final Runnable damageListener;
+    private final Runnable backlogListener;
 
     /** The gaps of {@link #storedLog} as they will be once the submitted tasks have run. */
     private final GapList gaps = new GapList();
@@ -55,7 +56,9 @@ public final class OriginLog {
             BackgroundExecutor executor,
             HistoryArchive archive,
             HistorySettings settings,
-            Runnable damageListener) {
+            Runnable damageListener,
+            Runnable backlogListener) {
+        this.backlogListener = backlogListener;
         this.storedLog = storedLog;
         this.executor = executor;
         this.settings = settings;
@@ -134,10 +137,20 @@ public final class OriginLog {
 
     /** Points {@code event} at the event with {@code index} if that is in memory, and returns whether it is. */
     public boolean readRecent(long index, HistoryEvent event) {
+        return readRecentRange(index, index, Integer.MAX_VALUE, event);
+    }
+
+    /**
+     * Like {@link #readRecent}, but extends the bytes of {@code events} over the next events of the same block, until they reach
+     * {@code maxBytes} or {@code maxIndex}. Its other fields are those of the last event.
+     */
+    public boolean readRecentRange(long index, long maxIndex, int maxBytes, HistoryEvent events) {
         for (int i = tail.size() - 1; i >= 0 && index <= lastIndex; i--) {
             EventBatch block = tail.get(i);
-            if (index >= block.getFirstIndex()) {
-                block.getEvent((int) (index - block.getFirstIndex()), event);
+            long firstIndex = block.getFirstIndex();
+            if (index >= firstIndex) {
+                int maxRow = (int) Math.min(maxIndex - firstIndex, block.getEventCount() - 1);
+                block.getEvents((int) (index - firstIndex), maxRow, maxBytes, events);
                 return true;
             }
         }
@@ -308,7 +321,7 @@ public final class OriginLog {
         if (block.getEventCount() == 0) {
             return;
         }
-        unwrittenBlockCount++;
+        addUnwrittenBlocks(1);
         executor.execute(() -> storedLog.appendBlock(block), this::onBlockWritten);
         boolean canReuseOldest = tail.size() >= settings.tailBlockCount() && tail.size() > unwrittenBlockCount;
         openBlock = canReuseOldest ? tail.removeFirst() : block.createSuccessor();
@@ -317,9 +330,17 @@ public final class OriginLog {
     }
 
     private void onBlockWritten() {
-        unwrittenBlockCount--;
+        addUnwrittenBlocks(-1);
         while (tail.size() > Math.max(settings.tailBlockCount(), unwrittenBlockCount + 1)) {
             tail.removeFirst();
+        }
+    }
+
+    private void addUnwrittenBlocks(int count) {
+        boolean wasBacklogged = isBacklogged();
+        unwrittenBlockCount += count;
+        if (isBacklogged() != wasBacklogged) {
+            backlogListener.run();
         }
     }
 

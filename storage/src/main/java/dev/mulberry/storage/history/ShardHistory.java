@@ -15,8 +15,11 @@ import java.util.List;
 public final class ShardHistory {
     private final OriginLog[] logs;
 
-    private ShardHistory(OriginLog[] logs) {
-        this.logs = logs;
+    /** Raft asks for this with every entry, so the logs report their changes. */
+    private boolean backlogged;
+
+    private ShardHistory(int originCount) {
+        logs = new OriginLog[originCount];
     }
 
     /**
@@ -37,13 +40,14 @@ public final class ShardHistory {
             List<IndexAndHash> snapshotPositions,
             Runnable damageListener)
             throws IOException {
-        OriginLog[] logs = new OriginLog[snapshotPositions.size()];
-        for (int origin = 0; origin < logs.length; origin++) {
+        ShardHistory history = new ShardHistory(snapshotPositions.size());
+        for (int origin = 0; origin < snapshotPositions.size(); origin++) {
             SegmentDirectory directory = new SegmentDirectory(fileSystem, shardId, origin);
             StoredLog storedLog = new StoredLog(directory, settings, snapshotPositions.get(origin));
-            logs[origin] = new OriginLog(storedLog, executor, archive, settings, damageListener);
+            history.logs[origin] =
+                    new OriginLog(storedLog, executor, archive, settings, damageListener, history::updateBacklog);
         }
-        return new ShardHistory(logs);
+        return history;
     }
 
     /** Deletes the closed history of a shard that has left this node, except its archive. Blocks. */
@@ -76,12 +80,7 @@ public final class ShardHistory {
 
     /** Returns whether the disk is so far behind that the caller must stop appending, to keep memory bounded. */
     public boolean isBacklogged() {
-        for (OriginLog log : logs) {
-            if (log.isBacklogged()) {
-                return true;
-            }
-        }
-        return false;
+        return backlogged;
     }
 
     /** Returns whether a log has a gap, or a repair that is not durable yet. */
@@ -117,5 +116,9 @@ public final class ShardHistory {
         for (OriginLog log : logs) {
             log.markClosed();
         }
+    }
+
+    private void updateBacklog() {
+        backlogged = Arrays.stream(logs).anyMatch(OriginLog::isBacklogged);
     }
 }

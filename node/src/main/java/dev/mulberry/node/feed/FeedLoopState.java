@@ -1,0 +1,24 @@
+package dev.mulberry.node.feed;
+
+import dev.mulberry.node.feed.codec.CommandDecoder;
+import dev.mulberry.node.feed.codec.CommandRefusedEncoder;
+import dev.mulberry.node.feed.codec.FeedBatchEncoder;
+import dev.mulberry.node.feed.codec.HighestRequestIdEncoder;
+import dev.mulberry.node.feed.codec.LiveEventEncoder;
+import dev.mulberry.node.feed.codec.RequestBatchDecoder;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** What the feeds of one loop's shards share: the budget for reads, and the flyweights, which thus stay in the processor's cache. */
+public final class FeedLoopState {
+    final ReadScheduler reads = new ReadScheduler();
+
+    final BatchReader reader = new BatchReader();
+    final RequestBatchDecoder batchDecoder = new RequestBatchDecoder();
+    final CommandDecoder commandDecoder = new CommandDecoder();
+    final UnsafeBuffer fieldBytes = new UnsafeBuffer();
+
+    final FeedBatchEncoder batchEncoder = new FeedBatchEncoder();
+    final LiveEventEncoder eventEncoder = new LiveEventEncoder();
+    final CommandRefusedEncoder refusedEncoder = new CommandRefusedEncoder();
+    final HighestRequestIdEncoder highestIdEncoder = new HighestRequestIdEncoder();
+}

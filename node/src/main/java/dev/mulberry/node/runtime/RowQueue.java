@@ -1,0 +1,84 @@
+package dev.mulberry.node.runtime;
+
+import java.util.Objects;
+
+/**
+ * A queue of rows with a fixed number of {@code long} columns, in one growing array. It restarts at the front of the array
+ * whenever it is empty, so a queue that is usually short keeps to the same cache lines.
+ */
+public final class RowQueue {
+    private static final int INITIAL_ROW_COUNT = 4;
+
+    private final int columnCount;
+    private long[] cells;
+    private int startOffset;
+    private int endOffset;
+
+    public RowQueue(int columnCount) {
+        this.columnCount = columnCount;
+        cells = new long[INITIAL_ROW_COUNT * columnCount];
+    }
+
+    public boolean isEmpty() {
+        return startOffset == endOffset;
+    }
+
+    public int getRowCount() {
+        return (endOffset - startOffset) / columnCount;
+    }
+
+    /** Adds a last row, whose columns are undefined until {@link #setLast} sets them. */
+    public RowQueue addRow() {
+        if (endOffset == cells.length) {
+            int length = endOffset - startOffset;
+            long[] target = 2 * length > cells.length ? new long[2 * cells.length] : cells;
+            System.arraycopy(cells, startOffset, target, 0, length);
+            cells = target;
+            startOffset = 0;
+            endOffset = length;
+        }
+        endOffset += columnCount;
+        return this;
+    }
+
+    public RowQueue setLast(int column, long value) {
+        cells[endOffset - columnCount + column] = value;
+        return this;
+    }
+
+    /** Returns a cell of {@code row}, which counts from the oldest. */
+    public long getCell(int row, int column) {
+        return cells[startOffset + Objects.checkIndex(row * columnCount + column, endOffset - startOffset)];
+    }
+
+    public long getFirst(int column) {
+        return getCell(0, column);
+    }
+
+    public long getLast(int column) {
+        return getCell(getRowCount() - 1, column);
+    }
+
+    /** Does nothing if the queue is empty. */
+    public void removeFirst() {
+        startOffset += columnCount;
+        restartIfEmpty();
+    }
+
+    /** Does nothing if the queue is empty. */
+    public void removeLast() {
+        endOffset -= columnCount;
+        restartIfEmpty();
+    }
+
+    public void clear() {
+        startOffset = 0;
+        endOffset = 0;
+    }
+
+    private void restartIfEmpty() {
+        if (startOffset >= endOffset) {
+            clear();
+        }
+    }
+}
