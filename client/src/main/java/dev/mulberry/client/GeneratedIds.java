@@ -1,26 +1,35 @@
 package dev.mulberry.client;
 
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 
-/** The latest request ids that this process has generated, in ascending order. It takes 8 MiB at most. */
+/** The latest request ids of an ascending sequence, in 4 MiB. They are stored in chunks, so that no addition copies any. */
 final class GeneratedIds {
     static final int MIN_RETAINED_COUNT = 1 << 19;
+    static final int CHUNK_LENGTH = 1 << 10;
 
-    private long[] ids = new long[64];
+    private final Deque<long[]> fullChunks = new ArrayDeque<>();
+    private long[] chunk = new long[CHUNK_LENGTH];
     private int count;
 
     /** @param requestId an id above all earlier ones */
     void addId(long requestId) {
-        if (count == 2 * MIN_RETAINED_COUNT) {
-            count = MIN_RETAINED_COUNT;
-            System.arraycopy(ids, count, ids, 0, count);
-        } else if (count == ids.length) {
-            ids = Arrays.copyOf(ids, 2 * count);
+        if (count == CHUNK_LENGTH) {
+            fullChunks.add(chunk);
+            chunk = fullChunks.size() > MIN_RETAINED_COUNT / CHUNK_LENGTH
+                    ? fullChunks.remove()
+                    : new long[CHUNK_LENGTH];
+            count = 0;
         }
-        ids[count++] = requestId;
+        chunk[count++] = requestId;
     }
 
     boolean containsId(long requestId) {
-        return Arrays.binarySearch(ids, 0, count, requestId) >= 0;
+        return Arrays.binarySearch(chunk, 0, count, requestId) >= 0
+                || fullChunks.stream()
+                        .anyMatch(ids -> requestId >= ids[0]
+                                && requestId <= ids[CHUNK_LENGTH - 1]
+                                && Arrays.binarySearch(ids, requestId) >= 0);
     }
 }

@@ -7,7 +7,6 @@ import dev.mulberry.client.session.UnsentIds;
 import dev.mulberry.protocol.Protocol;
 import java.security.SecureRandom;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -27,14 +26,11 @@ import java.util.random.RandomGenerator;
  * <p>An amend just below the id of an applied one is stale, and another process may have a faster clock. So ids also stay above
  * those in the account's reports.
  */
-final class RequestIds {
+final class RequestIds implements IdSequence.SlotFilter {
     private static final int SLOT_COUNT = Protocol.REQUEST_ID_SLOT_COUNT;
 
     /** An id further ahead is not from a clock. Following it would leave the ids of a restarted process behind. */
     private static final long MAX_LEAD_MICROS = TimeUnit.SECONDS.toMicros(5);
-
-    /** A process whose rate has taken its ids this far ahead of the clock uses the free slots too. */
-    private static final long MAX_BURST_MICROS = TimeUnit.MILLISECONDS.toMicros(100);
 
     /** A slot is free if no other process has used an id in it that is this close to the clock. */
     private static final long SLOT_TIMEOUT_MICROS = TimeUnit.MINUTES.toMicros(1);
@@ -44,37 +40,33 @@ final class RequestIds {
 
     private static final Map<Integer, RequestIds> INSTANCES_BY_ACCOUNT_ID = new ConcurrentHashMap<>();
 
-    private static final Sequence PROCESS_SEQUENCE = new Sequence();
-
-    /** The state that all accounts of a process share, so that its ids rise across them. Guarded by its own lock. */
-    static final class Sequence {
-        private final GeneratedIds generatedIds = new GeneratedIds();
-        private long lastId;
-
-        /** What {@link #lastId} would be without the ids of other processes, which may themselves follow this one's. */
-        private long burstEndMicros;
-    }
+    private static final IdSequence PROCESS_SEQUENCE = new IdSequence();
 
     private final UnsentIds unsentIds = new UnsentIds();
     private final PostingSites postingSites = new PostingSites();
-    private final Sequence sequence;
+    private final IdSequence sequence;
     private final LongSupplier wallMicrosClock;
     private final RandomGenerator random;
     private final long[] highestForeignIdsBySlot = new long[SLOT_COUNT];
     private volatile ReferenceClock referenceClock = new ReferenceClock();
     private long highestFollowedId;
+    private long highestForeignId;
     private int slot;
 
     /** The generated ids above {@link #highestEvictedId}, in ascending order. */
     private long[] recentIds = new long[16];
 
     private int recentIdCount;
-    private long highestEvictedId;
+
+    /** Most reports are about the latest id or about an evicted one, and need neither the lock nor the search. */
+    private volatile long latestId;
+
+    private volatile long highestEvictedId;
 
     /** No lower id is from a running clock. It spares the reports of an application's own counter the lock and the clock. */
     private volatile long minClockId;
 
-    RequestIds(Sequence sequence, LongSupplier wallMicrosClock, RandomGenerator random, int firstSlot) {
+    RequestIds(IdSequence sequence, LongSupplier wallMicrosClock, RandomGenerator random, int firstSlot) {
         this.sequence = sequence;
         this.wallMicrosClock = wallMicrosClock;
         this.random = random;
@@ -103,9 +95,7 @@ final class RequestIds {
 
     /** Returns whether {@code requestId} is among the latest ids that this process has generated. */
     boolean hasGenerated(long requestId) {
-        synchronized (sequence) {
-            return sequence.generatedIds.containsId(requestId);
-        }
+        return sequence.hasGenerated(requestId);
     }
 
     PostingSites getPostingSites() {
@@ -118,42 +108,39 @@ final class RequestIds {
 
     /** Returns an id that is at least as high as all generated so far, and below all later ones. */
     long getBoundaryId() {
-        synchronized (sequence) {
-            sequence.lastId = Math.max(sequence.lastId, readClockMicros());
-            return sequence.lastId;
-        }
+        return sequence.getBoundaryId(readClockMicros());
     }
 
     synchronized long generateId() {
         long nowMicros = readClockMicros();
-        long requestId = advanceSequence(nowMicros);
+        long requestId = sequence.generateId(nowMicros, highestFollowedId, this);
         if (recentIdCount == recentIds.length) {
             evictIdsBelow(nowMicros - RETENTION_MICROS);
         }
         recentIds[recentIdCount++] = requestId;
+        latestId = requestId;
         unsentIds.addId(requestId);
         return requestId;
     }
 
-    private long advanceSequence(long nowMicros) {
-        synchronized (sequence) {
-            boolean usesFreeSlots = sequence.burstEndMicros - nowMicros > MAX_BURST_MICROS;
-            long previousId = Math.max(sequence.lastId, Math.max(nowMicros, highestFollowedId));
-            long requestId = previousId + 1;
-            while (getSlot(requestId) != slot
-                    && !(usesFreeSlots
-                            && highestForeignIdsBySlot[getSlot(requestId)] < nowMicros - SLOT_TIMEOUT_MICROS)) {
-                requestId++;
-            }
-            sequence.burstEndMicros = Math.max(sequence.burstEndMicros, nowMicros) + requestId - previousId;
-            sequence.lastId = requestId;
-            sequence.generatedIds.addId(requestId);
-            return requestId;
+    @Override
+    public long findNextId(long previousId, long nowMicros, boolean usesFreeSlots) {
+        long requestId = previousId + 1;
+        long ownId = requestId + Math.floorMod(slot - requestId, SLOT_COUNT);
+        if (!usesFreeSlots) {
+            return ownId;
         }
+        long minLiveId = nowMicros - SLOT_TIMEOUT_MICROS;
+        while (requestId < ownId
+                && highestForeignId >= minLiveId
+                && highestForeignIdsBySlot[getSlot(requestId)] >= minLiveId) {
+            requestId++;
+        }
+        return requestId;
     }
 
     void recordReportedId(long requestId) {
-        if (requestId >= minClockId) {
+        if (requestId >= minClockId && requestId != latestId && requestId > highestEvictedId) {
             recordIfForeign(requestId);
         }
     }
@@ -168,6 +155,7 @@ final class RequestIds {
         }
         if (leadMicros < SLOT_TIMEOUT_MICROS && requestId > highestForeignIdsBySlot[getSlot(requestId)]) {
             highestForeignIdsBySlot[getSlot(requestId)] = requestId;
+            highestForeignId = Math.max(highestForeignId, requestId);
             if (getSlot(requestId) == slot) {
                 moveToLeastRecentlyUsedSlot();
             }
@@ -188,10 +176,15 @@ final class RequestIds {
     private void evictIdsBelow(long minId) {
         int evictedCount = 0;
         while (evictedCount < recentIdCount && recentIds[evictedCount] < minId) {
-            highestEvictedId = recentIds[evictedCount++];
+            evictedCount++;
+        }
+        if (evictedCount > 0) {
+            highestEvictedId = recentIds[evictedCount - 1];
         }
         recentIdCount -= evictedCount;
-        recentIds = Arrays.copyOfRange(recentIds, evictedCount, evictedCount + 2 * recentIdCount + 16);
+        long[] keptIds = 2 * recentIdCount > recentIds.length ? new long[2 * recentIds.length] : recentIds;
+        System.arraycopy(recentIds, evictedCount, keptIds, 0, recentIdCount);
+        recentIds = keptIds;
     }
 
     private static int getSlot(long requestId) {
@@ -203,6 +196,7 @@ final class RequestIds {
     }
 
     private static long readWallMicros() {
-        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+        Instant now = Instant.now();
+        return TimeUnit.SECONDS.toMicros(now.getEpochSecond()) + TimeUnit.NANOSECONDS.toMicros(now.getNano());
     }
 }

@@ -8,6 +8,7 @@ import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.client.session.ReportMatcher;
 import dev.mulberry.client.session.SessionListener;
+import dev.mulberry.client.session.SmallLongMap;
 import dev.mulberry.protocol.ExecutionReportDecoder;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
@@ -21,7 +22,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +32,8 @@ final class RequestTracker implements SessionListener {
     private record UnconfirmedFill(long position, RequestHandle handle) {}
 
     private final SessionListener delegate;
-    private final Long2ObjectHashMap<RequestHandle> handlesById = new Long2ObjectHashMap<>();
-    private final Long2ObjectHashMap<Queue<UnconfirmedFill>> fillsByLog = new Long2ObjectHashMap<>();
+    private final SmallLongMap<RequestHandle> handlesById = new SmallLongMap<>();
+    private final SmallLongMap<Queue<UnconfirmedFill>> fillsByLog = new SmallLongMap<>();
     private CompletableFuture<LogonDetails> nextLogon = new CompletableFuture<>();
     private LongPredicate foreignReportFilter = requestId -> false;
     private volatile @Nullable LogonDetails logon;
@@ -80,7 +80,7 @@ final class RequestTracker implements SessionListener {
 
     /** Fails the open requests that {@code filter} selects, because their final reports may never arrive. */
     void abandonRequests(Predicate<Request> filter, MulberryException cause) {
-        for (RequestHandle handle : List.copyOf(handlesById.values())) {
+        for (RequestHandle handle : handlesById.listValues()) {
             if (filter.test(handle.getRequest())) {
                 handlesById.remove(handle.getRequest().requestId());
                 handle.failOutcome(cause);
@@ -196,7 +196,9 @@ final class RequestTracker implements SessionListener {
     public void onClosed(@Nullable MulberryException cause) {
         MulberryException unknown = new MulberryException(Reason.OUTCOME_UNKNOWN, "the session is closed", cause);
         abandonRequests(request -> true, unknown);
-        fillsByLog.values().forEach(fills -> fills.forEach(fill -> fill.handle().failOutcome(unknown)));
+        fillsByLog
+                .listValues()
+                .forEach(fills -> fills.forEach(fill -> fill.handle().failOutcome(unknown)));
         fillsByLog.clear();
         nextLogon.completeExceptionally(
                 cause != null ? cause : new MulberryException(Reason.UNAVAILABLE, "the session is closed"));

@@ -11,7 +11,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,10 +27,7 @@ class RequestIdsTest {
     void processesThatReceiveEachOthersReportsGenerateDistinctIds(int processCount, long clockOffsetMicros) {
         List<RequestIds> processes = IntStream.range(0, processCount)
                 .mapToObj(index -> new RequestIds(
-                        new RequestIds.Sequence(),
-                        () -> nowMicros + index * clockOffsetMicros,
-                        random,
-                        /* firstSlot= */ 0))
+                        new IdSequence(), () -> nowMicros + index * clockOffsetMicros, random, /* firstSlot= */ 0))
                 .toList();
         generateIds(processes, 2_000);
 
@@ -48,8 +47,28 @@ class RequestIdsTest {
     }
 
     @Test
+    void concurrentThreadsGenerateDistinctRisingIdsThatTheProcessRemembers() {
+        IdSequence sequence = new IdSequence();
+        List<CompletableFuture<long[]>> results = IntStream.range(0, 4)
+                .mapToObj(index -> new RequestIds(sequence, () -> nowMicros, random, /* firstSlot= */ index % 2))
+                .map(account -> CompletableFuture.supplyAsync(
+                        () -> LongStream.generate(account::generateId)
+                                .limit(20_000)
+                                .toArray(),
+                        task -> new Thread(task).start()))
+                .toList();
+
+        assertThat(results).allSatisfy(result -> assertThat(result.join()).isSorted());
+        long[] ids = results.stream()
+                .flatMapToLong(result -> LongStream.of(result.join()))
+                .toArray();
+        assertThat(LongStream.of(ids).distinct().filter(sequence::hasGenerated).count())
+                .isEqualTo(80_000);
+    }
+
+    @Test
     void idsStayNearTheClockAtHalfAMillionPerSecond() {
-        RequestIds busyProcess = new RequestIds(new RequestIds.Sequence(), () -> nowMicros, random, /* firstSlot= */ 0);
+        RequestIds busyProcess = new RequestIds(new IdSequence(), () -> nowMicros, random, /* firstSlot= */ 0);
         long foreignId = nowMicros - 1;
         busyProcess.recordReportedId(foreignId);
 
@@ -67,8 +86,8 @@ class RequestIdsTest {
         ReferenceClock referenceClock = new ReferenceClock();
         long startNanos = System.nanoTime();
         referenceClock.recordSample(nowMicros * 1000, startNanos, startNanos);
-        RequestIds process = new RequestIds(
-                new RequestIds.Sequence(), () -> nowMicros + wallErrorMicros, random, /* firstSlot= */ 0);
+        RequestIds process =
+                new RequestIds(new IdSequence(), () -> nowMicros + wallErrorMicros, random, /* firstSlot= */ 0);
 
         long requestId = process.followClock(referenceClock).generateId();
 

@@ -16,6 +16,7 @@ import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.LogonAcceptedEncoder;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.ReportType;
+import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.StreamPositionsEncoder;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
@@ -31,6 +32,7 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 /**
  * Prints the CPU time and allocation of the session logic per order, with its fill and its confirmation. There is no socket and no
  * TLS. Sessions take turns in random order, so each is out of the processor's cache, as in a process with thousands of them.
+ * With the argument {@code generated}, the ids come from the library instead of a counter.
  */
 final class SessionBenchmark {
     private static final int SESSION_COUNT = 9400;
@@ -46,11 +48,18 @@ final class SessionBenchmark {
     private final Connector.Listener[] activeLinks = new Connector.Listener[SESSION_COUNT];
     private final Instrument[] instruments = new Instrument[Protocol.MAX_SHARD_COUNT];
     private final Object[][] prefetchedObjects = new Object[SESSION_COUNT][];
-    private long requestId;
+    private final RequestTracker[] trackers = new RequestTracker[SESSION_COUNT];
+    private final long[] requestIds = new long[SESSION_COUNT];
+    private final boolean generatesIds;
+    private long position;
     private long fillCount;
 
+    private SessionBenchmark(boolean generatesIds) {
+        this.generatesIds = generatesIds;
+    }
+
     public static void main(String[] arguments) {
-        new SessionBenchmark().runRounds();
+        new SessionBenchmark(List.of(arguments).contains("generated")).runRounds();
     }
 
     private void runRounds() {
@@ -63,7 +72,7 @@ final class SessionBenchmark {
             long startBytes = threads.getCurrentThreadAllocatedBytes();
             fillCount = 0;
             for (int pass = 0; pass < PASSES_PER_ROUND; pass++) {
-                requestId++;
+                position++;
                 IntStream.range(0, SESSION_COUNT).forEach(this::sendOrder);
                 IntStream.range(0, SESSION_COUNT).forEach(this::receiveFill);
                 IntStream.range(0, SESSION_COUNT).forEach(this::receiveConfirmation);
@@ -83,10 +92,11 @@ final class SessionBenchmark {
             }
         };
         DiscardingConnector connector = new DiscardingConnector(new ArrayList<>());
+        trackers[index] = new RequestTracker(listener);
         cores[index] = new SessionCore(
                 connector,
                 SessionOptions.of("trader", "secret").withHeartbeatInterval(Duration.ofMinutes(10)),
-                new RequestTracker(listener),
+                trackers[index],
                 codecs,
                 System::nanoTime,
                 random);
@@ -96,10 +106,12 @@ final class SessionBenchmark {
             deliverMessage(
                     connector.links().get(linkIndex),
                     input.beginFrame(new LogonAcceptedEncoder())
+                            .accountId(index)
                             .siteCount((short) 3)
                             .shardCount((short) instruments.length)
                             .otherSites(""));
         }
+        cores[index].setUnsentIds(trackers[index].getRequestIds().getUnsentIds());
         prefetchedObjects[index] = cores[index].getPrefetchedObjects();
         activeLinks[index] = connector.links().get(0);
         StreamPositionsEncoder positions = input.beginFrame(new StreamPositionsEncoder());
@@ -111,12 +123,13 @@ final class SessionBenchmark {
     }
 
     private Instrument getInstrument(int index) {
-        return instruments[(int) ((index + 37 * requestId) % instruments.length)];
+        return instruments[(int) ((index + 37 * position) % instruments.length)];
     }
 
     private void sendOrder(int index) {
+        requestIds[index] = generatesIds ? trackers[index].getRequestIds().generateId() : position;
         Prefetcher.loadObjects(prefetchedObjects[index]);
-        cores[index].sendRequest(Order.buy(requestId, getInstrument(index), 1, 1));
+        cores[index].sendRequest(Order.buy(requestIds[index], getInstrument(index), 1, 1));
         cores[index].poll();
     }
 
@@ -125,8 +138,15 @@ final class SessionBenchmark {
         input.beginFrame(report)
                 .shard((short) getInstrument(index).shard())
                 .instrumentId(getInstrument(index).id())
-                .position(requestId)
-                .requestId(requestId)
+                .position(position)
+                .accountId(index)
+                .requestId(requestIds[index])
+                .senderTag(generatesIds ? cores[index].getSenderTag() : Protocol.NO_SENDER_TAG)
+                .price(1)
+                .filledQuantity(1)
+                .remainingQuantity(0)
+                .quantity(1)
+                .side(Side.BUY)
                 .reportType(ReportType.FILL)
                 .flags()
                 .terminal(true);
@@ -140,7 +160,7 @@ final class SessionBenchmark {
                 activeLinks[index],
                 input.beginFrame(confirmation)
                         .shard((short) getInstrument(index).shard())
-                        .position(requestId));
+                        .position(position));
         cores[index].poll();
     }
 

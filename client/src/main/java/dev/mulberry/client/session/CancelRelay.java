@@ -75,6 +75,11 @@ final class CancelRelay {
                 : Math.min(deadlineNanos, pollSession(nowNanos));
     }
 
+    /** Returns whether {@link #poll} has nothing to do until a cancel is added. */
+    boolean isIdle() {
+        return timers.isEmpty() && session == null && overdueCancelsById.isEmpty();
+    }
+
     void close() {
         timers.clear();
         overdueCancelsById.clear();

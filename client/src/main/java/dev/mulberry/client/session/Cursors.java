@@ -38,9 +38,13 @@ final class Cursors {
     /** The fills of which a drop copy has had the first report and not the second. */
     private final Set<EventId> incompleteEvents;
 
+    /** False only if {@link #incompleteEvents} is empty, so that other sessions' reports do not read it. */
+    private boolean mayHaveIncompleteEvents;
+
     Cursors(long startedShardMask, long startTimestamp, long[] positions, List<EventId> incompleteEvents) {
         this.startTimestamp = startTimestamp;
         this.incompleteEvents = new LinkedHashSet<>(incompleteEvents);
+        this.mayHaveIncompleteEvents = !incompleteEvents.isEmpty();
         this.startedShardMask = startedShardMask;
         this.positions = positions;
     }
@@ -48,6 +52,10 @@ final class Cursors {
     ResumeToken createToken(long coveredShardMask) {
         return new ResumeToken(
                 coveredShardMask, startedShardMask, startTimestamp, positions, List.copyOf(incompleteEvents));
+    }
+
+    List<Object> listPrefetchedObjects() {
+        return List.of(this, positions);
     }
 
     long getStartTimestamp() {
@@ -88,13 +96,15 @@ final class Cursors {
 
     /** Records the first of an event's two reports, and returns false if it was delivered before. */
     boolean beginEvent(EventId eventId) {
+        mayHaveIncompleteEvents = true;
         return incompleteEvents.add(eventId);
     }
 
     /** Records the last report of an event. */
     void completeEvent(int shard, int origin, long position) {
-        if (!incompleteEvents.isEmpty()) {
+        if (mayHaveIncompleteEvents) {
             incompleteEvents.remove(new EventId(shard, origin, position));
+            mayHaveIncompleteEvents = !incompleteEvents.isEmpty();
         }
         advanceDelivered(shard, origin, position);
     }

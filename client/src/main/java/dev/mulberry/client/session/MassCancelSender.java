@@ -56,11 +56,19 @@ final class MassCancelSender {
     private long highestMassCancelId;
 
     MassCancelSender(
-            long senderId, UncertainRequests uncertainRequests, ResendDetector resendDetector, int maxRequestCount) {
+            long senderId,
+            UncertainRequests uncertainRequests,
+            UncertainRequests resentRequests,
+            ResendDetector resendDetector) {
         this.senderId = senderId;
         this.uncertainRequests = uncertainRequests;
         this.resendDetector = resendDetector;
-        resentRequests = new UncertainRequests(maxRequestCount);
+        this.resentRequests = resentRequests;
+    }
+
+    /** Returns the number of requests that a mass cancel may have to name. */
+    int getTargetCount() {
+        return uncertainRequests.getCount() + resentRequests.getCount();
     }
 
     static Copies getCopies(PendingRequest massCancel) {

@@ -56,6 +56,11 @@ final class OffRouteCancels implements SessionListener {
         }
     }
 
+    /** Returns whether {@link #poll} has nothing to do until a cancel is sent. */
+    boolean isIdle() {
+        return session == null;
+    }
+
     /** Returns the next deadline. */
     long poll() {
         if (openCancelsById.isEmpty()) {

@@ -10,7 +10,6 @@ import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.LogPosition;
 import java.util.Comparator;
 import java.util.List;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,14 +29,14 @@ final class OpenRequests {
         }
     }
 
-    private final Long2ObjectHashMap<Waiting> waitingById = new Long2ObjectHashMap<>();
-    private final Long2ObjectHashMap<Cancel> cancelsById = new Long2ObjectHashMap<>();
+    private final SmallLongMap<Waiting> waitingById = new SmallLongMap<>();
+    private final SmallLongMap<Cancel> cancelsById = new SmallLongMap<>();
 
     /** The submission time of the newest cancel whose first copy the site has accepted. */
     private long newestCancelNanos = Long.MIN_VALUE;
 
     List<Object> listPrefetchedObjects() {
-        return List.of(this, waitingById, cancelsById);
+        return List.of(this, cancelsById);
     }
 
     /** Keeps a request that {@code report} answers, unless it has ended. */
@@ -52,7 +51,7 @@ final class OpenRequests {
                 newestCancelNanos = Math.max(newestCancelNanos, pending.submissionNanos);
             }
         } else if ((request instanceof Order || request instanceof Amend)
-                && !waitingById.containsKey(request.requestId())) {
+                && waitingById.get(request.requestId()) == null) {
             waitingById.put(request.requestId(), new Waiting(request, report.origin(), report.position()));
         }
     }
@@ -62,7 +61,7 @@ final class OpenRequests {
         if (!report.flags().terminal()) {
             return;
         }
-        Waiting waiting = waitingById.isEmpty() ? null : waitingById.get(requestId);
+        Waiting waiting = waitingById.get(requestId);
         if (waiting != null && ReportMatcher.answersRequest(report, waiting.request, waiting.firstOrigin)) {
             waitingById.remove(requestId);
         }
@@ -74,7 +73,7 @@ final class OpenRequests {
 
     @Nullable
     Cancel findCancel(long requestId) {
-        return cancelsById.isEmpty() ? null : cancelsById.get(requestId);
+        return cancelsById.get(requestId);
     }
 
     boolean hasCancelSubmittedAfter(long timeNanos) {
@@ -82,14 +81,14 @@ final class OpenRequests {
     }
 
     List<Cancel> takeCancels() {
-        List<Cancel> cancels = List.copyOf(cancelsById.values());
+        List<Cancel> cancels = cancelsById.listValues();
         cancelsById.clear();
         return cancels;
     }
 
     /** Removes and returns, in id order, the orders and amends whose first event follows {@code lastSurvivor}. */
     List<Request> takeLostRequests(EventId lastSurvivor) {
-        List<Request> lostRequests = waitingById.values().stream()
+        List<Request> lostRequests = waitingById.listValues().stream()
                 .filter(waiting -> waiting.startsAfter(lastSurvivor))
                 .map(Waiting::request)
                 .sorted(Comparator.comparingLong(Request::requestId))

@@ -44,6 +44,10 @@ final class PendingQueries {
         this.timeout = timeout;
     }
 
+    boolean isEmpty() {
+        return queriesById.isEmpty();
+    }
+
     boolean isAnswerExpected() {
         return !expiryNanosById.isEmpty();
     }

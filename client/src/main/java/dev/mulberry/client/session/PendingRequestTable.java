@@ -5,7 +5,6 @@ import dev.mulberry.client.model.Request;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The pending requests of a session by id, and the limit on their number. */
@@ -16,7 +15,7 @@ final class PendingRequestTable {
     /** Lets a session that is at its limit of cancels still end all that it has. */
     private static final long MASS_CANCEL_RESERVE = 1024;
 
-    private final Long2ObjectHashMap<PendingRequest> requestsById = new Long2ObjectHashMap<>();
+    private final SmallLongMap<PendingRequest> requestsById = new SmallLongMap<>();
     private final int maxPendingRequests;
 
     /** The repeats of accepted cancels, which do not count towards the limit. */
@@ -55,7 +54,7 @@ final class PendingRequestTable {
     }
 
     void putRequestIfAbsent(PendingRequest pending) {
-        if (!requestsById.containsKey(pending.getId())) {
+        if (findRequest(pending.getId()) == null) {
             putRequest(pending);
         }
     }
@@ -66,7 +65,7 @@ final class PendingRequestTable {
 
     /** Returns a copy in id order, so that a listener may add requests while the caller iterates. */
     List<PendingRequest> selectRequests(Predicate<PendingRequest> filter) {
-        return requestsById.values().stream()
+        return requestsById.listValues().stream()
                 .filter(filter)
                 .sorted(Comparator.comparingLong(PendingRequest::getId))
                 .toList();

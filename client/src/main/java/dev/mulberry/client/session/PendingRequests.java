@@ -47,6 +47,12 @@ final class PendingRequests {
     private int site;
     private boolean answered;
 
+    /**
+     * False while no request is uncertain, delayed or under verification, so that a message need not read the collections
+     * of those. Each of them sets it when it gains an element.
+     */
+    private boolean hasRecoveryState;
+
     /** @param senderId the session's random positive id */
     PendingRequests(
             long senderId,
@@ -60,14 +66,18 @@ final class PendingRequests {
         this.listener = listener;
         timeoutNanos = options.getRequestTimeout().toNanos();
         table = new PendingRequestTable(options.getMaxPendingRequests());
-        uncertainRequests = new UncertainRequests(options.getMaxPendingRequests());
         resendDetector = new ResendDetector(options);
-        refusals = new RefusalReporter(
-                resendDetector, new RefusalVerifier(querySender, nanoClock), uncertainRequests, listener);
         tags = new SenderTags(senderId);
-        massCancels =
-                new MassCancelSender(senderId, uncertainRequests, resendDetector, options.getMaxPendingRequests());
-        sender = new RequestSender(cursors, encoder, massCancels, referenceClock, nanoClock);
+        Runnable onStateAdded = () -> hasRecoveryState = true;
+        uncertainRequests = new UncertainRequests(options.getMaxPendingRequests(), onStateAdded);
+        refusals = new RefusalReporter(
+                resendDetector, new RefusalVerifier(querySender, nanoClock, onStateAdded), uncertainRequests, listener);
+        massCancels = new MassCancelSender(
+                senderId,
+                uncertainRequests,
+                new UncertainRequests(options.getMaxPendingRequests(), onStateAdded),
+                resendDetector);
+        sender = new RequestSender(cursors, encoder, massCancels, referenceClock, nanoClock, onStateAdded);
     }
 
     ResendDetector getResendDetector() {
@@ -101,8 +111,9 @@ final class PendingRequests {
         return Stream.of(
                         table.listPrefetchedObjects(),
                         openRequests.listPrefetchedObjects(),
-                        sender.listPrefetchedObjects(),
-                        List.<Object>of(uncertainRequests, massCancels, tags))
+                        resendDetector.listPrefetchedObjects(),
+                        tags.listPrefetchedObjects(),
+                        List.<Object>of(this, sender))
                 .flatMap(List::stream)
                 .toList();
     }
@@ -211,7 +222,9 @@ final class PendingRequests {
 
     /** Records a report that the stream delivers for the first time. */
     void onReport(ExecutionReportDecoder report) {
-        massCancels.onReport(report);
+        if (hasRecoveryState) {
+            massCancels.onReport(report);
+        }
         recordStreamedReport(report.requestId(), report);
         if (report.reportType() == ReportType.CANCELLED) {
             recordStreamedReport(report.targetRequestId(), report);
@@ -370,18 +383,24 @@ final class PendingRequests {
 
     /** Expires and retries requests, and returns the next deadline. */
     long poll(@Nullable FrameWriter writer, long nowNanos) {
-        long retryNanos = sender.poll(writer, nowNanos);
+        long retryNanos = hasRecoveryState ? sender.poll(writer, nowNanos) : Long.MAX_VALUE;
         if (!table.isEmpty() && nowNanos >= nextScanNanos) {
             nextScanNanos = nowNanos + timeoutNanos / EXPIRY_SCANS_PER_TIMEOUT;
             table.selectRequests(pending -> pending.isExpired(nowNanos)).forEach(this::expireRequest);
         }
-        long deadlineNanos = refusals.poll(nowNanos);
+        long deadlineNanos = Long.MAX_VALUE;
+        if (hasRecoveryState) {
+            deadlineNanos = refusals.poll(nowNanos);
+            hasRecoveryState = deadlineNanos != Long.MAX_VALUE || !sender.isIdle() || massCancels.getTargetCount() > 0;
+        }
         return table.isEmpty() ? deadlineNanos : Math.min(deadlineNanos, Math.min(nextScanNanos, retryNanos));
     }
 
     /** Returns false if {@code request} is refused, or if the answer to {@code existing} will answer it too. */
     private boolean admitRequest(Request request, @Nullable PendingRequest existing, boolean isResend, long nowNanos) {
-        Request openRequest = existing != null ? existing.request : refusals.findRequest(request.requestId());
+        Request openRequest = existing != null
+                ? existing.request
+                : hasRecoveryState ? refusals.findRequest(request.requestId()) : null;
         if (openRequest != null && !openRequest.equals(request)) {
             listener.onRejected(request, Reason.REQUEST_ID_REUSED, "requestId is in use by " + openRequest);
             return false;

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * sessions it waits for their cache misses one after another. Loads through an array are independent, and overlap.
  */
 public final class Prefetcher {
-    static final int CAPACITY = 28;
+    static final int CAPACITY = 22;
 
     private Prefetcher() {}
 

@@ -9,19 +9,29 @@ final class RecentIdSet {
     private LongHashSet newerIds = new LongHashSet();
     private LongHashSet olderIds = new LongHashSet();
 
+    /** An empty set reads no other object. */
+    private int size;
+
+    boolean isEmpty() {
+        return size == 0;
+    }
+
     void addId(long requestId) {
         if (newerIds.size() == GENERATION_SIZE) {
             olderIds = newerIds;
             newerIds = new LongHashSet();
         }
         newerIds.add(requestId);
+        size = newerIds.size() + olderIds.size();
     }
 
     boolean containsId(long requestId) {
-        return newerIds.contains(requestId) || olderIds.contains(requestId);
+        return size > 0 && (newerIds.contains(requestId) || olderIds.contains(requestId));
     }
 
     boolean removeId(long requestId) {
-        return newerIds.remove(requestId) || olderIds.remove(requestId);
+        boolean removed = size > 0 && (newerIds.remove(requestId) || olderIds.remove(requestId));
+        size -= removed ? 1 : 0;
+        return removed;
     }
 }

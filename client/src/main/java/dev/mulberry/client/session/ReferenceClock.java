@@ -2,20 +2,24 @@ package dev.mulberry.client.session;
 
 import dev.mulberry.protocol.Protocol;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Estimates the venue's reference time from logons and heartbeat echoes, as an offset from the session's monotonic
  * clock. One thread records samples, and any thread may read.
  */
 public final class ReferenceClock {
-    /** The offset of reference time lies between these. They differ by the shortest round trip that was sampled. */
-    private record OffsetBounds(long minNanos, long maxNanos) {}
+    private static final long NO_SAMPLE = Long.MIN_VALUE;
 
     /** The largest error of a node's wall clock. A client's wall clock is allowed as much. */
     private static final long MAX_WALL_ERROR_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
 
-    private volatile @Nullable OffsetBounds bounds;
+    /**
+     * The offset of reference time lies between these, which differ by the shortest round trip that was sampled. A reader may
+     * see them from two consecutive samples, each of which is a bound.
+     */
+    private volatile long minOffsetNanos = NO_SAMPLE;
+
+    private volatile long maxOffsetNanos;
 
     /**
      * Records that a node read {@code referenceTimestamp} between {@code sentNanos} and {@code receivedNanos}. The
@@ -27,18 +31,14 @@ public final class ReferenceClock {
         }
         long minNanos = referenceTimestamp - receivedNanos;
         long maxNanos = referenceTimestamp - sentNanos;
-        OffsetBounds previous = bounds;
-        bounds = previous == null
-                ? new OffsetBounds(minNanos, maxNanos)
-                : new OffsetBounds(
-                        clampValue(previous.minNanos(), minNanos, maxNanos),
-                        clampValue(previous.maxNanos(), minNanos, maxNanos));
+        boolean isFirst = minOffsetNanos == NO_SAMPLE;
+        maxOffsetNanos = isFirst ? maxNanos : clampValue(maxOffsetNanos, minNanos, maxNanos);
+        minOffsetNanos = isFirst ? minNanos : clampValue(minOffsetNanos, minNanos, maxNanos);
     }
 
     /** Returns the earliest reference time at {@code monotonicNanos}, or {@link Protocol#NO_TIMESTAMP} without a sample. */
     public long getTimestampAt(long monotonicNanos) {
-        OffsetBounds current = bounds;
-        return current == null ? Protocol.NO_TIMESTAMP : monotonicNanos + current.minNanos();
+        return minOffsetNanos == NO_SAMPLE ? Protocol.NO_TIMESTAMP : monotonicNanos + minOffsetNanos;
     }
 
     /**
@@ -46,14 +46,13 @@ public final class ReferenceClock {
      * kept, because it orders the processes of one host exactly.
      */
     public long correctWallMicros(long wallMicros, long monotonicNanos) {
-        OffsetBounds current = bounds;
-        if (current == null) {
+        if (minOffsetNanos == NO_SAMPLE) {
             return wallMicros;
         }
         return clampValue(
                 wallMicros,
-                TimeUnit.NANOSECONDS.toMicros(monotonicNanos + current.minNanos()) - MAX_WALL_ERROR_MICROS,
-                TimeUnit.NANOSECONDS.toMicros(monotonicNanos + current.maxNanos()) + MAX_WALL_ERROR_MICROS);
+                TimeUnit.NANOSECONDS.toMicros(monotonicNanos + minOffsetNanos) - MAX_WALL_ERROR_MICROS,
+                TimeUnit.NANOSECONDS.toMicros(monotonicNanos + maxOffsetNanos) + MAX_WALL_ERROR_MICROS);
     }
 
     private static long clampValue(long value, long minValue, long maxValue) {

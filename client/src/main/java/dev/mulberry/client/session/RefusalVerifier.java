@@ -52,6 +52,7 @@ final class RefusalVerifier {
     private final Long2ObjectHashMap<Request> requestsById = new Long2ObjectHashMap<>();
     private final Consumer<Query<?>> querySender;
     private final LongSupplier nanoClock;
+    private final Runnable onRefusalAdded;
 
     /** The shards that have refusals. {@link #runningQuery} concerns the first refusal of the head. */
     private final ArrayDeque<ShardRefusals> waitingShards = new ArrayDeque<>();
@@ -60,7 +61,8 @@ final class RefusalVerifier {
     private boolean connected;
     private long nextScanNanos = Long.MAX_VALUE;
 
-    RefusalVerifier(Consumer<Query<?>> querySender, LongSupplier nanoClock) {
+    RefusalVerifier(Consumer<Query<?>> querySender, LongSupplier nanoClock, Runnable onRefusalAdded) {
+        this.onRefusalAdded = onRefusalAdded;
         this.nanoClock = nanoClock;
         this.querySender = querySender;
     }
@@ -79,6 +81,7 @@ final class RefusalVerifier {
         } else {
             long expiryNanos = nanoClock.getAsLong() + TIMEOUT_NANOS;
             nextScanNanos = Math.min(nextScanNanos, expiryNanos);
+            onRefusalAdded.run();
             requestsById.put(request.requestId(), request);
             shard.queue.add(new Refusal(request, instrument.id(), callback, expiryNanos));
             if (shard.queue.size() == 1) {

@@ -25,6 +25,7 @@ final class RequestSender {
     private final MassCancelSender massCancels;
     private final ReferenceClock referenceClock;
     private final LongSupplier nanoClock;
+    private final Runnable onRequestDelayed;
     private PostingSites postingSites = new PostingSites();
     private long nextRetryNanos = Long.MAX_VALUE;
     private int site;
@@ -35,7 +36,9 @@ final class RequestSender {
             RequestEncoder encoder,
             MassCancelSender massCancels,
             ReferenceClock referenceClock,
-            LongSupplier nanoClock) {
+            LongSupplier nanoClock,
+            Runnable onRequestDelayed) {
+        this.onRequestDelayed = onRequestDelayed;
         this.cursors = cursors;
         this.encoder = encoder;
         this.massCancels = massCancels;
@@ -45,10 +48,6 @@ final class RequestSender {
 
     void setPostingSites(PostingSites postingSites) {
         this.postingSites = postingSites;
-    }
-
-    List<Object> listPrefetchedObjects() {
-        return List.of(this, heldRequests, retriedRequests);
     }
 
     /**
@@ -79,6 +78,7 @@ final class RequestSender {
         }
         Instrument instrument = pending.request.instrument();
         if (subscribed && instrument != null && !cursors.isStarted(instrument.shard())) {
+            onRequestDelayed.run();
             heldRequests.add(pending);
         } else {
             writeCopy(pending, writer);
@@ -87,11 +87,17 @@ final class RequestSender {
 
     void scheduleRetry(PendingRequest pending) {
         pending.copyState = CopyState.UNSENT;
+        onRequestDelayed.run();
         retriedRequests.add(pending);
     }
 
     void sendHeldRequests(@Nullable FrameWriter writer) {
         sendAndClear(heldRequests, writer);
+    }
+
+    /** Returns whether {@link #poll} has nothing to do until a request is delayed. */
+    boolean isIdle() {
+        return nextRetryNanos == Long.MAX_VALUE && retriedRequests.isEmpty() && heldRequests.isEmpty();
     }
 
     /** Sends the retries that are due, and returns the next deadline. */

@@ -1,6 +1,8 @@
 package dev.mulberry.client.session;
 
 import dev.mulberry.client.session.PendingRequest.IdSource;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -18,6 +20,7 @@ final class ResendDetector {
     private final long recoveryNanos;
     private UnsentIds unsentIds = new UnsentIds();
     private int nextIndex;
+    private long highestId;
     private long highestEvictedId;
     private long startClockId;
     private long recoveryEndNanos;
@@ -34,6 +37,10 @@ final class ResendDetector {
 
     void setUnsentIds(UnsentIds unsentIds) {
         this.unsentIds = unsentIds;
+    }
+
+    List<Object> listPrefetchedObjects() {
+        return List.of(this, recentIds, unsentIds);
     }
 
     /** Classifies the id of a request that the session is about to send, and that is therefore no longer unsent. */
@@ -69,6 +76,7 @@ final class ResendDetector {
     /** Records a request that ran or may have run. */
     void addId(long requestId) {
         highestEvictedId = Math.max(highestEvictedId, recentIds[nextIndex]);
+        highestId = Math.max(highestId, requestId);
         recentIds[nextIndex] = requestId;
         nextIndex = (nextIndex + 1) % RECENT_ID_COUNT;
     }
@@ -78,12 +86,12 @@ final class ResendDetector {
         if (requestId <= 0) {
             return false;
         }
-        for (long recentId : recentIds) {
-            if (recentId == requestId) {
-                return true;
-            }
-        }
-        return requestId <= highestEvictedId || mayBeFromEarlierSession(requestId, submissionNanos);
+        return (requestId <= highestId && (requestId <= highestEvictedId || isRecent(requestId)))
+                || mayBeFromEarlierSession(requestId, submissionNanos);
+    }
+
+    private boolean isRecent(long requestId) {
+        return Arrays.stream(recentIds).anyMatch(recentId -> recentId == requestId);
     }
 
     /** An id from the clock tells its own age. Others do not, but a restarted application resends right after it resumes. */

@@ -3,6 +3,7 @@ package dev.mulberry.client.session;
 import dev.mulberry.protocol.ExecutionReportDecoder;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.ReportType;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -32,6 +33,10 @@ final class SenderTags {
 
     SenderTags(long senderId) {
         senderTag = (int) senderId == Protocol.NO_SENDER_TAG ? 1 : (int) senderId;
+    }
+
+    List<Object> listPrefetchedObjects() {
+        return List.of(this, unansweredIds);
     }
 
     int getSenderTag() {

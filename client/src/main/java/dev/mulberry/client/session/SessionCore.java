@@ -79,6 +79,13 @@ public final class SessionCore {
     private boolean closed;
     private boolean hasSentCancel;
 
+    // A session is polled after every message, and each further object that a poll reads is a cache miss.
+    /** False while no query, stream start or report window needs a poll. */
+    private boolean pollsReads = true;
+
+    /** False while no cancel awaits its relay or uses a second session. */
+    private boolean pollsCancels;
+
     public SessionCore(
             Connector connector,
             SessionOptions options,
@@ -193,6 +200,7 @@ public final class SessionCore {
             requests.getRefusals().rejectUnsentRequest(request, isResend, nowNanos, Reason.UNAVAILABLE, CLOSED_DETAIL);
         } else if (request instanceof Cancel cancel && isOutsideRoute(cancel.instrument())) {
             hasSentCancel = true;
+            pollsCancels = true;
             offRouteCancels.sendCancel(cancel);
         } else if (isOutsideRoute(request.instrument()) && !request.isCancel()) {
             requests.getRefusals()
@@ -206,6 +214,7 @@ public final class SessionCore {
             requests.addRequest(request, ageNanos, isResend, links.getWriter(), nowNanos);
             if (request.isCancel()) {
                 hasSentCancel = true;
+                pollsCancels = true;
                 cancelRelay.addCancel(request, nowNanos);
             }
         }
@@ -225,6 +234,7 @@ public final class SessionCore {
         if (closed) {
             query.getResult().completeExceptionally(new MulberryException(Reason.UNAVAILABLE, CLOSED_DETAIL));
         } else {
+            pollsReads = true;
             queries.addQuery(query, links.getWriter(), nanoClock.getAsLong());
         }
     }
@@ -302,19 +312,16 @@ public final class SessionCore {
             closeSession(new MulberryException(Reason.UNAVAILABLE, detail, lastFailure));
         }
         GatewayLink activeLink = links.getActiveLink();
-        if (activeLink != null) {
-            window.advanceLimit(activeLink);
-        }
-        long deadlineNanos =
-                Math.min(queries.poll(links.getWriter(), nowNanos), requests.poll(links.getWriter(), nowNanos));
-        deadlineNanos = Math.min(deadlineNanos, streamStart.poll(cursors, nowNanos));
-        boolean answerExpected = !requests.isEmpty() || queries.isAnswerExpected();
+        long deadlineNanos = pollsReads ? pollReads(activeLink, nowNanos) : Long.MAX_VALUE;
+        deadlineNanos = Math.min(deadlineNanos, requests.poll(links.getWriter(), nowNanos));
+        boolean answerExpected = !requests.isEmpty() || (pollsReads && queries.isAnswerExpected());
         if (activeLink != null && (requests.takeAnswered() || !answerExpected)) {
             activeLink.clearAnswerDeadline();
         }
         deadlineNanos = Math.min(deadlineNanos, links.poll(nowNanos, answerExpected));
-        if (hasSentCancel) {
+        if (pollsCancels) {
             deadlineNanos = Math.min(deadlineNanos, Math.min(cancelRelay.poll(nowNanos), offRouteCancels.poll()));
+            pollsCancels = !cancelRelay.isIdle() || !offRouteCancels.isIdle();
         }
         return logon == null && !closed ? Math.min(deadlineNanos, connectDeadlineNanos) : deadlineNanos;
     }
@@ -330,6 +337,15 @@ public final class SessionCore {
             hasSentCancel = true;
             requests.addRelayedCancels(source, cancels, links.getWriter(), nanoClock.getAsLong());
         }
+    }
+
+    private long pollReads(@Nullable GatewayLink activeLink, long nowNanos) {
+        if (activeLink != null) {
+            window.advanceLimit(activeLink);
+        }
+        long deadlineNanos = Math.min(streamStart.poll(cursors, nowNanos), queries.poll(links.getWriter(), nowNanos));
+        pollsReads = window.isEnabled() || streamStart.isWaiting() || !queries.isEmpty();
+        return deadlineNanos;
     }
 
     private long getShardMask() {
@@ -394,6 +410,7 @@ public final class SessionCore {
             FrameWriter writer = link.getWriter();
             boolean subscribes = !AccountRoles.readsAllAccounts(newLogon.role()) || options.isDropCopy();
             long venueShardMask = -1L >>> (Long.SIZE - newLogon.shardCount());
+            pollsReads = true;
             streamStart.beginSubscription(
                     subscribes ? getShardMask() & venueShardMask : 0, cursors, nanoClock.getAsLong());
             if (route != null) {
@@ -413,20 +430,9 @@ public final class SessionCore {
         }
 
         private void updatePrefetchedObjects(LogonDetails newLogon, GatewayLink link) {
-            List<Object> objects = new ArrayList<>(List.of(
-                    SessionCore.this,
-                    this,
-                    links,
-                    link,
-                    newLogon,
-                    options,
-                    listener,
-                    cursors,
-                    requests,
-                    queries,
-                    reports,
-                    window,
-                    streamStart));
+            List<Object> objects =
+                    new ArrayList<>(List.of(SessionCore.this, this, links, link, newLogon, listener, reports));
+            objects.addAll(cursors.listPrefetchedObjects());
             objects.addAll(link.listPrefetchedObjects());
             objects.addAll(requests.listPrefetchedObjects());
             System.arraycopy(objects.toArray(), 0, prefetchedObjects, 0, objects.size());

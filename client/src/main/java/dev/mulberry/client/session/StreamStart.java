@@ -40,6 +40,10 @@ public final class StreamStart {
         updateStartTimestamp(cursors);
     }
 
+    boolean isWaiting() {
+        return waiting;
+    }
+
     /** Completes the futures that are due, and returns the next deadline. */
     long poll(Cursors cursors, long nowNanos) {
         if (!waiting) {

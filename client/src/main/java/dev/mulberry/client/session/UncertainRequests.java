@@ -46,10 +46,16 @@ final class UncertainRequests {
     private final TreeSet<Long> refusedIds = new TreeSet<>();
 
     private final int maxCount;
+    private final Runnable onTargetAdded;
     private int site;
 
-    UncertainRequests(int maxCount) {
+    UncertainRequests(int maxCount, Runnable onTargetAdded) {
         this.maxCount = maxCount;
+        this.onTargetAdded = onTargetAdded;
+    }
+
+    int getCount() {
+        return targetsById.size();
     }
 
     void addRequest(Request request) {
@@ -85,6 +91,7 @@ final class UncertainRequests {
 
     /** Returns whether {@code request} is a posting or order that was absent. */
     private boolean addTarget(Request request) {
+        onTargetAdded.run();
         return (request instanceof Post || request instanceof Order)
                 && targetsById.putIfAbsent(
                                 request.requestId(),
@@ -111,7 +118,7 @@ final class UncertainRequests {
 
     /** Returns the targets whose ids show that they precede {@code massCancel}, which may be from another process's id sequence. */
     UncertainRequests selectEarlierRequests(Request massCancel) {
-        UncertainRequests selected = new UncertainRequests(maxCount);
+        UncertainRequests selected = new UncertainRequests(maxCount, onTargetAdded);
         targetsById.headMap(massCancel.requestId()).forEach((requestId, target) -> {
             if (RequestIdOrder.isEarlier(requestId, massCancel.requestId())) {
                 selected.targetsById.put(requestId, target);
@@ -121,6 +128,7 @@ final class UncertainRequests {
     }
 
     void addAll(UncertainRequests source) {
+        onTargetAdded.run();
         targetsById.putAll(source.targetsById);
     }
 
