@@ -13,9 +13,21 @@ cancel suffices, as it does for a tombstone, because no site runs the target aft
 
 With the change applied from the seed's heal, the `CANCEL_PENDING` events of the next 21 s fell from 17,591 to 858.
 
-**Still open.** The seed then misses the limit in another way. The names are still sent, once for each pair of a mass cancel and a
+**Second cause.** The seed then missed the limit in another way. The names were still sent, once for each pair of a mass cancel and a
 request, and again on each new connection. One gateway had queued 67,000 commands of one account. The simulator's window of 32
 commands drained them at about 3,000 a second, and meanwhile the account's resent order was refused as `OVERLOADED` 248 times. A real window
-has 4,096 commands. Sending a name once per connection would need a refused withdrawal to fail every later mass cancel too. That was not tried.
+has 4,096 commands.
 
-**Test.** `WithdrawalLimitTest.laterMassCancelsDoNotCancelAnEvictedTargetAgain`.
+**Second fix.** `SentNames` writes a name once per connection and scope. A node reports a refused name only to the copy that it preceded, so the library
+keeps the dependency: if the copy with the names is refused, or is still unanswered when a later one is accepted, that one goes out again with the names.
+No message changed, so it also works at a site of release 0.6.0. In the test, 100 mass cancels write 2 names instead of 200.
+
+| Rejected | Why |
+|---|---|
+| Hold later mass cancels until the first is accepted | They would follow the session's new postings, and end them |
+| Share names across scopes | A mass cancel of one instrument is answered before one of all shards, so its acceptance would usually cost a second copy with all names |
+| Fail later mass cancels in the gateway | Older nodes do not, and the library would need both rules |
+
+The library still *visits* each pair of a mass cancel and a request, in memory.
+
+**Test.** `WithdrawalLimitTest.laterMassCancelsDoNotCancelAnEvictedTargetAgain`, and four tests in the library's `WithdrawalTest`.

@@ -13,7 +13,7 @@ import java.util.Objects;
 
 /**
  * Writes the copies of a session's mass cancels. Only the first copy that reaches a site has an effect there, so each
- * copy is preceded by the names of the earlier requests that may arrive after that one.
+ * copy is preceded by the names of the earlier requests that may arrive after that one. See {@link SentNames}.
  */
 final class MassCancelSender {
     /** The values of {@code MassCancel.ageMillis}. */
@@ -32,6 +32,9 @@ final class MassCancelSender {
         /** A relayed copy may have overtaken a request that the last copy did not name. */
         private boolean lacksNames;
 
+        /** The names of the last copy. */
+        private SentNames.Batch names = new SentNames.Batch();
+
         Copies(long senderId) {
             this.senderId = senderId;
         }
@@ -40,12 +43,18 @@ final class MassCancelSender {
             return sentAsFirstCopy;
         }
 
-        boolean lacksNames() {
-            return lacksNames;
+        void onRefused() {
+            names.onRefused();
+        }
+
+        /** Records the acceptance of the last copy, and returns whether the site has applied every name that it needs. */
+        boolean onAccepted() {
+            return names.onAccepted() && !lacksNames;
         }
     }
 
     private final AcceptedMassCancels accepted = new AcceptedMassCancels();
+    private final SentNames sentNames = new SentNames();
     private final long senderId;
     private final UncertainRequests uncertainRequests;
 
@@ -109,6 +118,7 @@ final class MassCancelSender {
     void onAccepted(PendingRequest massCancel) {
         uncertainRequests.onMassCancelAccepted(massCancel.request);
         resentRequests.onMassCancelAccepted(massCancel.request);
+        sentNames.limitSize(getTargetCount());
     }
 
     List<PendingRequest> createRepeats() {
@@ -157,6 +167,7 @@ final class MassCancelSender {
     }
 
     void onConnected(int site) {
+        sentNames.clear();
         uncertainRequests.onConnected(site);
         resentRequests.onConnected(site);
     }
@@ -166,19 +177,25 @@ final class MassCancelSender {
         resentRequests.onSiteChanged();
     }
 
-    void writeNames(PendingRequest massCancel, FrameWriter writer) {
-        uncertainRequests.writeWithdrawals(massCancel.request, writer);
+    /** Writes the names of {@code massCancels} ahead of resent requests. Their copies follow later, and do not rely on these. */
+    void writeEarlyNames(List<PendingRequest> massCancels, FrameWriter writer) {
+        SentNames earlyNames = new SentNames();
+        SentNames.Batch batch = new SentNames.Batch();
+        massCancels.forEach(pending -> uncertainRequests.writeWithdrawals(pending.request, earlyNames, batch, writer));
     }
 
     /** Writes a copy of {@code massCancel}, which overtakes {@code heldRequests}. */
     void writeCopy(PendingRequest massCancel, List<PendingRequest> heldRequests, FrameWriter writer) {
         heldRequests.forEach(held -> uncertainRequests.addRequest(held.request));
-        writeNames(massCancel, writer);
+        Copies copies = getCopies(massCancel);
+        copies.names = new SentNames.Batch();
+        uncertainRequests.writeWithdrawals(massCancel.request, sentNames, copies.names, writer);
         if (massCancel.idSource == IdSource.RESENT) {
-            resentRequests.selectEarlierRequests(massCancel.request).writeWithdrawals(massCancel.request, writer);
+            resentRequests
+                    .selectEarlierRequests(massCancel.request)
+                    .writeWithdrawals(massCancel.request, sentNames, copies.names, writer);
         }
         long ageMillis = chooseAgeMillis(massCancel);
-        Copies copies = getCopies(massCancel);
         copies.sentAsFirstCopy = ageMillis == FIRST_COPY;
         copies.lacksNames = false;
         Instrument instrument = massCancel.request.instrument();

@@ -282,7 +282,7 @@ final class PendingRequests {
             return;
         }
         massCancels.addAcceptance(pending);
-        if (MassCancelSender.getCopies(pending).lacksNames()) {
+        if (!MassCancelSender.getCopies(pending).onAccepted()) {
             pending.copyState = CopyState.UNSENT;
             pending.mayHaveRun = true;
             sender.sendRequest(pending, writer);
@@ -303,6 +303,9 @@ final class PendingRequests {
             return;
         }
         pending.copyState = CopyState.UNSENT;
+        if (pending.massCancelCopies != null) {
+            pending.massCancelCopies.onRefused();
+        }
         boolean isIdReused = reason == Reason.REQUEST_ID_REUSED;
         if (RefusalReporter.appliesToEveryCopy(reason, earlierCopy)
                 || (isIdReused && pending.isAwaitingFirstReport())) {

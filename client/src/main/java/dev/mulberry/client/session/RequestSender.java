@@ -61,9 +61,11 @@ final class RequestSender {
         retriedRequests.clear();
         if (requests.stream().anyMatch(pending -> !pending.request.isCancel())) {
             // Such a request must not run if a copy of a later mass cancel has overtaken it.
-            requests.stream()
-                    .filter(pending -> pending.mayHaveRun && pending.request instanceof MassCancel)
-                    .forEach(massCancel -> massCancels.writeNames(massCancel, writer));
+            massCancels.writeEarlyNames(
+                    requests.stream()
+                            .filter(pending -> pending.mayHaveRun && pending.request instanceof MassCancel)
+                            .toList(),
+                    writer);
         }
         requests.stream().filter(RequestSender::isRepeatedMassCancel).forEach(repeat -> sendRequest(repeat, writer));
         requests.stream()

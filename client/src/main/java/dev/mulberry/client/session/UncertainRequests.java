@@ -5,10 +5,8 @@ import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.protocol.ExecutionReportDecoder;
 import dev.mulberry.protocol.FrameWriter;
-import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.RequestIdOrder;
-import dev.mulberry.protocol.WithdrawRequestEncoder;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -31,7 +29,7 @@ final class UncertainRequests {
         }
 
         Target markOvertaken() {
-            return new Target(request, site, mayBeAtAnotherSite, /* overtaken= */ true);
+            return overtaken ? this : new Target(request, site, mayBeAtAnotherSite, /* overtaken= */ true);
         }
 
         boolean isSettledBy(ExecutionReportDecoder report) {
@@ -141,16 +139,13 @@ final class UncertainRequests {
      * Writes the frames that precede a copy of {@code massCancel}. That copy can reach another site ahead of these
      * names, so only the end of a named request settles it.
      */
-    void writeWithdrawals(Request massCancel, FrameWriter writer) {
+    void writeWithdrawals(Request massCancel, SentNames names, SentNames.Batch batch, FrameWriter writer) {
         targetsById.headMap(massCancel.requestId()).replaceAll((requestId, target) -> {
             if (!massCancel.coversInstrument(target.getInstrumentId())) {
                 return target;
             }
-            writer.endFrame(writer.beginFrame(new WithdrawRequestEncoder())
-                    .massCancelId(massCancel.requestId())
-                    .instrumentId(target.getInstrumentId())
-                    .targetRequestId(requestId)
-                    .atAllSites(Protocol.encodeBoolean(target.mayBeAtAnotherSite())));
+            names.writeName(
+                    batch, massCancel, requestId, target.getInstrumentId(), target.mayBeAtAnotherSite(), writer);
             return target.markOvertaken();
         });
     }

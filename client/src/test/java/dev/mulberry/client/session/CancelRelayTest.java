@@ -66,6 +66,7 @@ class CancelRelayTest extends SessionFixture {
         sendRequest(new MassCancel(3, null));
         sendOrder(4);
         advanceMillis(DELAY_MILLIS);
+        siteB.getActive().sendMessage(new MassCancelAcceptedEncoder(), accepted -> accepted.requestId(2));
         siteB.getActive().sendMessage(new MassCancelAcceptedEncoder(), accepted -> accepted.requestId(3));
         advanceMillis(5000);
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.protocol.MassCancelAcceptedEncoder;
 import dev.mulberry.protocol.Reason;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A mass cancel names each earlier request of its session that it might otherwise miss. */
@@ -104,6 +105,65 @@ class WithdrawalTest extends SessionFixture {
         sendRequest(MassCancel.ofAllInstruments(START_CLOCK_ID + 1));
 
         assertThat(site.getActive().withdrawnIds).isEmpty();
+    }
+
+    @Test
+    void unansweredMassCancelsNameEachRequestOnce() {
+        loseOrdersAndSendMassCancels(/* massCancelCount= */ 100);
+        assertThat(site.getActive().withdrawnIds).containsExactly(1L, 2L);
+
+        LongStream.range(10, 110).forEach(this::acceptMassCancel);
+
+        assertThat(site.getActive().massCancelAgesMillis).hasSize(100);
+    }
+
+    @Test
+    void aNewConnectionNamesEachRequestAheadOfItsResendAndOfTheMassCancels() {
+        loseOrdersAndSendMassCancels(/* massCancelCount= */ 100);
+        advanceMillis(1_000);
+
+        killActiveNode();
+        advanceMillis(1_000);
+
+        assertThat(site.getActive().withdrawnIds).containsExactly(1L, 2L, 1L, 2L);
+    }
+
+    @Test
+    void aMassCancelThatReliedOnRefusedNamesIsSentAgainWithThem() {
+        loseOrdersAndSendMassCancels(/* massCancelCount= */ 3);
+        site.getActive().sendRejection(10, Reason.OUTCOME_UNKNOWN);
+
+        acceptMassCancel(11);
+        acceptMassCancel(12);
+
+        assertThat(site.getActive().withdrawnIds).containsExactly(1L, 2L, 1L, 2L);
+        assertThat(site.getActive().massCancelAgesMillis).hasSize(5);
+    }
+
+    @Test
+    void aMassCancelThatIsAcceptedAheadOfTheOneWithItsNamesIsSentAgainWithThem() {
+        loseOrdersAndSendMassCancels(/* massCancelCount= */ 2);
+
+        acceptMassCancel(11);
+        acceptMassCancel(11);
+
+        assertThat(site.getActive().withdrawnIds).containsExactly(1L, 2L, 1L, 2L);
+        assertThat(site.getActive().massCancelAgesMillis).hasSize(3);
+    }
+
+    /** Loses orders 1 and 2 with a connection, and then sends mass cancels with ids from 10. */
+    private void loseOrdersAndSendMassCancels(int massCancelCount) {
+        startSession(OPTIONS);
+        sendOrder(1);
+        sendOrder(2);
+        killActiveNode();
+        LongStream.range(10, 10 + massCancelCount)
+                .forEach(requestId -> sendRequest(MassCancel.ofAllInstruments(requestId)));
+    }
+
+    private void acceptMassCancel(long requestId) {
+        site.getActive().sendMessage(new MassCancelAcceptedEncoder(), accepted -> accepted.requestId(requestId));
+        advanceMillis(2);
     }
 
     /** Of the three orders, one rests, one fills and one stays unanswered. */
