@@ -94,6 +94,12 @@ final class BenchCommand implements Callable<Integer> {
             description = "Send each request to the node that leads its shard at the set-up.")
     private boolean directToLeaders;
 
+    @Option(
+            names = "--schedule-ids",
+            description =
+                    "Send the workload's or trace's request ids instead of the client library's, as --config does.")
+    private boolean sendsScheduleIds;
+
     @Option(names = "--no-warm-up", description = "Skip the generator's warm-up; its compilation then adds to latency.")
     private boolean skipWarmUp;
 
@@ -170,6 +176,7 @@ final class BenchCommand implements Callable<Integer> {
                 openInstant,
                 threadCount,
                 directToLeaders,
+                /* mayGenerateIds= */ !sendsScheduleIds && configurationFile == null,
                 /* cancelEarlierPostings= */ traceFile == null,
                 policySettings);
         return new Benchmark(

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param openInstant the wall time of the open, which several generators must share; null to open when ready
  * @param threadCount the number of client event loops, or 0 to derive it from the request rate
  * @param directToLeaders whether each account has a session on every node that leads shards
+ * @param mayGenerateIds whether to send the ids of {@code Session.nextRequestId} if the cluster is new and the schedule allows it
  * @param cancelEarlierPostings whether to start from empty books on a cluster that has been used before
  * @param policySettings the quota policy settings to change before the set-up
  */
@@ -21,6 +22,7 @@ public record LoadOptions(
         @Nullable Instant openInstant,
         int threadCount,
         boolean directToLeaders,
+        boolean mayGenerateIds,
         boolean cancelEarlierPostings,
         Map<String, String> policySettings) {
 
@@ -32,6 +34,6 @@ public record LoadOptions(
 
     /** Returns the options of a single generator with the venue's current policy. */
     public static LoadOptions createDefault(String title) {
-        return new LoadOptions(title, GeneratorPartition.ALL, null, 0, false, true, Map.of());
+        return new LoadOptions(title, GeneratorPartition.ALL, null, 0, false, true, true, Map.of());
     }
 }

@@ -89,7 +89,11 @@ final class LoadRun {
 
     private RunRecord runPhases() throws IOException, InterruptedException {
         VenueMapping mapping = provisionVenue();
-        LoadGenerator generator = new LoadGenerator(target.getConfiguration(), schedule, mapping);
+        LoadGenerator generator = new LoadGenerator(
+                target.getConfiguration(),
+                schedule,
+                mapping,
+                options.mayGenerateIds() && mapping.getRequestIdOffset() == 0);
         RunClock clock;
         Observations observations;
         Verification verification;
@@ -158,8 +162,9 @@ final class LoadRun {
         generator.openConnections(options.partition(), chooseThreadCount(), options.directToLeaders());
         console.accept(String.format(
                 Locale.ROOT,
-                "Opened %,d sessions; the set-up has %,d requests",
+                "Opened %,d sessions; request ids are from the %s; the set-up has %,d requests",
                 generator.getConnectionCount(),
+                generator.generatesIds() ? "client library" : "schedule",
                 schedule.requests().findFirstIndex(0)));
         if (options.cancelEarlierPostings() && mapping.getRequestIdOffset() != 0) {
             generator.cancelEarlierPostings();
@@ -238,7 +243,7 @@ final class LoadRun {
         LoadProgress progress = generator.getProgress();
         progress.limitFillReports(convergence.getCommonCursors());
         console.accept("Reading the history");
-        HistoryReader history = new HistoryReader(operator, mapping, hotInstrument);
+        HistoryReader history = new HistoryReader(operator, mapping, generator::translateIds, hotInstrument);
         responseLogs.addAll(
                 history.readFills(convergence.getAvailableSites(), startCursors, convergence.getCommonCursors()));
 

@@ -15,7 +15,11 @@ import org.jspecify.annotations.Nullable;
 record Connection(int key, Session session, @Nullable LeaderRoute route, LoadLoop loop) {
 
     static int getKey(RequestTable requests, int requestIndex) {
-        return requests.getAccount(requestIndex) * Protocol.MAX_SITE_COUNT + requests.getSite(requestIndex);
+        return getKey(requests.getAccount(requestIndex), requests.getSite(requestIndex));
+    }
+
+    static int getKey(int account, int site) {
+        return account * Protocol.MAX_SITE_COUNT + site;
     }
 
     static int getAccount(int key) {

@@ -8,9 +8,11 @@ import dev.mulberry.client.session.LeaderRoute;
 import dev.mulberry.client.session.SessionOptions;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.Protocol;
 import dev.mulberry.server.config.ClusterConfiguration;
-import dev.mulberry.testbed.market.Action;
+import dev.mulberry.testbed.record.RequestIndex;
 import dev.mulberry.testbed.record.RequestTable;
+import dev.mulberry.testbed.record.Response;
 import dev.mulberry.testbed.record.ResponseLog;
 import dev.mulberry.testbed.record.Schedule;
 import dev.mulberry.testbed.record.Trace;
@@ -24,16 +26,13 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -46,26 +45,40 @@ public final class LoadGenerator implements AutoCloseable {
     private static final ProgressWait SET_UP_WAIT = new ProgressWait(Duration.ofMillis(1), Duration.ofSeconds(60));
     private static final ProgressWait SILENCE_WAIT = new ProgressWait(Duration.ofMillis(20), Duration.ofMillis(500));
 
-    /** Includes a margin for orders that sweep postings. */
-    private static final double FILLS_PER_ORDER = 1.2;
-
-    private static final double RESPONSES_PER_OTHER_REQUEST = 1.2;
-
     private final ClusterConfiguration cluster;
     private final Schedule schedule;
     private final RequestTable requests;
     private final VenueMapping mapping;
+    private final RequestIndex requestIndex;
+    private final GeneratedIdTable generatedIds;
+    private final boolean generatesIds;
     private final LoadProgress progress;
     private final List<LoadLoop> loops = new ArrayList<>();
     private final List<MulberryClient> clients = new ArrayList<>();
     private final List<Connection> connections = new ArrayList<>();
 
-    public LoadGenerator(ClusterConfiguration cluster, Schedule schedule, VenueMapping mapping) {
+    /** @param mayGenerateIds whether to send ids of the client library if the schedule allows it. It needs a new cluster and one generator */
+    public LoadGenerator(
+            ClusterConfiguration cluster, Schedule schedule, VenueMapping mapping, boolean mayGenerateIds) {
         this.cluster = cluster;
         this.schedule = schedule;
         this.mapping = mapping;
         requests = schedule.requests();
-        progress = new LoadProgress(schedule);
+        requestIndex = new RequestIndex(schedule);
+        generatedIds = new GeneratedIdTable(requests);
+        generatesIds =
+                mayGenerateIds && GeneratedIdTable.canGenerateIds(requests, requestIndex, schedule.durationNanos());
+        progress = new LoadProgress(requests, requestIndex, generatedIds);
+    }
+
+    /** Returns whether the requests have ids of the client library on the wire. */
+    public boolean generatesIds() {
+        return generatesIds;
+    }
+
+    /** Replaces such ids in {@code response} by those of the schedule. Thread-safe. */
+    public void translateIds(Response response) {
+        generatedIds.translateIds(response);
     }
 
     public LoadProgress getProgress() {
@@ -80,17 +93,14 @@ public final class LoadGenerator implements AutoCloseable {
     public void openConnections(GeneratorPartition partition, int maxThreadCount, boolean directToLeaders)
             throws IOException {
         int siteCount = cluster.topology().getSiteCount();
+        LoopAssignment assignment = new LoopAssignment(schedule, partition, siteCount, maxThreadCount);
         BitSet keys = new BitSet();
-        Int2IntCounterMap requestCountsByKey = new Int2IntCounterMap(0);
-        for (int index = 0; index < requests.getCount(); index++) {
-            if (partition.ownsConnection(requests.getAccount(index), requests.getSite(index), siteCount)) {
-                requestCountsByKey.incrementAndGet(Connection.getKey(requests, index));
-                keys.set(Connection.getKey(requests, index));
-            }
-        }
-        while (loops.size() < Math.clamp(keys.cardinality(), 1, maxThreadCount)) {
+        IntStream.range(0, schedule.accounts().size() * Protocol.MAX_SITE_COUNT)
+                .filter(assignment::hasConnection)
+                .forEach(keys::set);
+        while (loops.size() < assignment.getLoopCount()) {
             clients.add(MulberryClient.create(cluster.getAuthorityCertificateFile()));
-            loops.add(new LoadLoop(requests, mapping, progress));
+            loops.add(new LoadLoop(requests, mapping, progress, generatesIds));
         }
         List<AccountDefinition> accounts = TestAccounts.defineAccounts(cluster, schedule.accounts());
         List<List<@Nullable LeaderRoute>> routesBySite = IntStream.range(0, siteCount)
@@ -108,13 +118,8 @@ public final class LoadGenerator implements AutoCloseable {
                                 .sum());
         int logonWindow = hasFewAccounts ? 1 : CONCURRENT_LOGONS_PER_LOOP * loops.size();
         List<CompletableFuture<Connection>> logons = new ArrayList<>();
-        long[] requestCountsByLoop = new long[loops.size()];
         for (int key : keys.stream().toArray()) {
-            int loopIndex = IntStream.range(0, loops.size())
-                    .boxed()
-                    .min(Comparator.comparingLong(index -> requestCountsByLoop[index]))
-                    .orElseThrow();
-            requestCountsByLoop[loopIndex] += requestCountsByKey.get(key);
+            int loopIndex = assignment.getLoopIndex(Connection.getAccount(key));
             for (LeaderRoute route : routesBySite.get(Connection.getSite(key))) {
                 if (logons.size() >= logonWindow) {
                     logons.get(logons.size() - logonWindow).join();
@@ -124,6 +129,11 @@ public final class LoadGenerator implements AutoCloseable {
         }
         logons.forEach(logon -> connections.add(logon.join()));
         assignRequests();
+        // A loop that outgrew its memory would stop for the page faults: 10 ms per huge page on a virtual machine.
+        IntStream.range(0, loops.size())
+                .parallel()
+                .forEach(index ->
+                        loops.get(index).getResponseLog().ensureCapacity(assignment.getExpectedResponseCount(index)));
     }
 
     /** Cancels the postings that an earlier run left to this generator's dealers. */
@@ -261,40 +271,22 @@ public final class LoadGenerator implements AutoCloseable {
         for (Connection connection : connections) {
             connection.loop().addSession(connection.key(), connection.session(), connection.route());
             loopsByKey.put(connection.key(), connection.loop());
-        }
-        double[] responseCountsByKey =
-                new double[connections.stream().mapToInt(Connection::key).max().orElse(0) + 1];
-        // A fill is followed by a confirmation if there is a second site.
-        double responsesPerOrder =
-                FILLS_PER_ORDER * Math.min(2, cluster.topology().getSiteCount());
-        double makerResponsesPerPost =
-                responsesPerOrder * countRequests(Action.ORDER) / Math.max(1, countRequests(Action.POST));
-        for (int index = 0; index < requests.getCount(); index++) {
-            int key = Connection.getKey(requests, index);
-            LoadLoop loop = loopsByKey.get(key);
-            if (loop != null) {
-                loop.addRequest(index);
-                responseCountsByKey[key] += switch (requests.getAction(index)) {
-                    case ORDER -> responsesPerOrder;
-                    case POST -> RESPONSES_PER_OTHER_REQUEST + makerResponsesPerPost;
-                    case AMEND, CANCEL -> RESPONSES_PER_OTHER_REQUEST;
-                };
+            if (generatesIds) {
+                generatedIds.addAccount(
+                        Connection.getAccount(connection.key()),
+                        connection.loop().getLog());
             }
         }
-        // A loop that outgrew its memory would stop for the page faults: 10 ms per huge page on a virtual machine.
-        loopsByKey.keySet().stream()
-                .collect(Collectors.groupingBy(
-                        loopsByKey::get, Collectors.summingDouble(key -> responseCountsByKey[key])))
-                .entrySet()
-                .parallelStream()
-                .forEach(entry -> entry.getKey()
-                        .getResponseLog()
-                        .ensureCapacity(entry.getValue().longValue()));
-    }
-
-    private long countRequests(Action action) {
-        return IntStream.range(0, requests.getCount())
-                .filter(index -> requests.getAction(index) == action)
-                .count();
+        int[] sequencesByIndex = new int[requests.getCount()];
+        for (int index = 0; index < requests.getCount(); index++) {
+            LoadLoop loop = loopsByKey.get(Connection.getKey(requests, index));
+            if (loop != null) {
+                int targetSequence = generatesIds && requests.getAction(index).hasTarget()
+                        ? sequencesByIndex[
+                                requestIndex.findRequest(requests.getAccount(index), requests.getTargetId(index))]
+                        : LoopLog.NO_TARGET;
+                sequencesByIndex[index] = loop.getLog().addRequest(index, targetSequence);
+            }
+        }
     }
 }

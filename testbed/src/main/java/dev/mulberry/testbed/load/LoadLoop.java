@@ -37,14 +37,14 @@ final class LoadLoop {
     /** Lets the loop read answers during a backlog, yet is large enough for each session's requests to share a write. */
     private static final int MAX_REQUESTS_PER_POLL = 16_384;
 
-    /** Requests are built this many at a time, so that the cache misses on their rows and instruments overlap. */
+    /** Requests are looked up this many at a time, so that the cache misses on their rows, instruments and sessions overlap. */
     private static final int PREPARED_COUNT = 32;
 
     private static final long SET_UP_RETRY_MILLIS = 50;
 
     private final RequestTable requests;
     private final VenueMapping mapping;
-    private final LoadProgress progress;
+    private final boolean generatesIds;
     /** The values are indexed by shard, or hold the one session for all shards. */
     private final Int2ObjectHashMap<Session[]> sessionsByKey = new Int2ObjectHashMap<>();
 
@@ -52,7 +52,7 @@ final class LoadLoop {
     private final LoopTracer tracer = new LoopTracer(0);
     private final Response reusedResponse = new Response();
     private final Set<String> sessionFailures = ConcurrentHashMap.newKeySet();
-    private final Request[] preparedRequests = new Request[PREPARED_COUNT];
+    private final Instrument[] preparedInstruments = new Instrument[PREPARED_COUNT];
     private final Session[] preparedSessions = new Session[PREPARED_COUNT];
     private final long[] preparedTimesNanos = new long[PREPARED_COUNT];
     private int sentCount;
@@ -60,10 +60,10 @@ final class LoadLoop {
     private volatile boolean timed;
     private volatile boolean stopped;
 
-    LoadLoop(RequestTable requests, VenueMapping mapping, LoadProgress progress) {
+    LoadLoop(RequestTable requests, VenueMapping mapping, LoadProgress progress, boolean generatesIds) {
         this.requests = requests;
         this.mapping = mapping;
-        this.progress = progress;
+        this.generatesIds = generatesIds;
         progress.addLog(log);
     }
 
@@ -73,8 +73,8 @@ final class LoadLoop {
         Arrays.setAll(sessions, shard -> route == null || route.hasShard(shard) ? session : sessions[shard]);
     }
 
-    void addRequest(int requestIndex) {
-        log.addRequest(requestIndex);
+    LoopLog getLog() {
+        return log;
     }
 
     ResponseLog getResponseLog() {
@@ -118,7 +118,7 @@ final class LoadLoop {
         timed = true;
         if (getUnsentCount() > 0) {
             getEventLoop().execute(Posix::requestPreciseTimers);
-            getSession(log.getRequestIndex(0)).startPolling(POLL_INTERVAL, () -> sendDueRequests(clock));
+            getFirstSession().startPolling(POLL_INTERVAL, () -> sendDueRequests(clock));
         }
     }
 
@@ -136,18 +136,19 @@ final class LoadLoop {
     }
 
     void recordResponse(Response response) {
-        if (stopped) {
-            return;
-        }
-        if (response.kind == Response.Kind.REJECTION && !timed && Protocol.isTransient(response.reason)) {
-            int index = progress.findRequest(response);
-            getEventLoop()
-                    .schedule(
-                            () -> getSession(index).send(createRequest(index)),
-                            SET_UP_RETRY_MILLIS,
-                            TimeUnit.MILLISECONDS);
-        } else {
+        if (!stopped) {
             log.recordResponse(response);
+        }
+    }
+
+    /** Records the rejection of {@code request}, unless the set-up will send it again. */
+    void recordRejection(Response response, Request request) {
+        Instrument instrument = request.instrument();
+        if (!timed && !stopped && instrument != null && Protocol.isTransient(response.reason)) {
+            Session session = getSession(Connection.getKey(response.account, response.site), instrument);
+            getEventLoop().schedule(() -> session.send(request), SET_UP_RETRY_MILLIS, TimeUnit.MILLISECONDS);
+        } else {
+            recordResponse(response);
         }
     }
 
@@ -177,8 +178,9 @@ final class LoadLoop {
                 preparedTimesNanos[slot] = requests.getTimeNanos(log.getRequestIndex(sentCount + slot));
             }
             for (int slot = 0; slot < count; slot++) {
-                preparedRequests[slot] = createRequest(log.getRequestIndex(sentCount + slot));
-                preparedSessions[slot] = getSession(log.getRequestIndex(sentCount + slot));
+                int index = log.getRequestIndex(sentCount + slot);
+                preparedInstruments[slot] = getInstrument(index);
+                preparedSessions[slot] = getSession(Connection.getKey(requests, index), preparedInstruments[slot]);
             }
             preparedEnd += count;
         }
@@ -186,26 +188,36 @@ final class LoadLoop {
     }
 
     private void sendRequest(int slot, long lagNanos) {
-        log.recordSend(sentCount++, lagNanos);
-        preparedSessions[slot].send(preparedRequests[slot]);
+        int index = log.getRequestIndex(sentCount);
+        Session session = preparedSessions[slot];
+        Request request = generatesIds
+                ? ClientRequests.createRequest(
+                        requests,
+                        index,
+                        preparedInstruments[slot],
+                        session.nextRequestId(),
+                        log.getTargetWireId(sentCount))
+                : ClientRequests.createRequest(
+                        requests, index, preparedInstruments[slot], mapping.getRequestIdOffset());
+        log.recordSend(sentCount++, request.requestId(), lagNanos);
+        session.send(request);
     }
 
-    private Request createRequest(int index) {
-        Instrument instrument = mapping.getInstruments().get(requests.getInstrument(index));
-        return ClientRequests.createRequest(requests, index, instrument, mapping.getRequestIdOffset());
+    private Instrument getInstrument(int requestIndex) {
+        return mapping.getInstruments().get(requests.getInstrument(requestIndex));
     }
 
-    private Session getSession(int requestIndex) {
-        Session[] sessions = sessionsByKey.get(Connection.getKey(requests, requestIndex));
-        return sessions[
-                sessions.length == 1
-                        ? 0
-                        : mapping.getInstruments()
-                                .get(requests.getInstrument(requestIndex))
-                                .shard()];
+    private Session getSession(int connectionKey, Instrument instrument) {
+        Session[] sessions = sessionsByKey.get(connectionKey);
+        return sessions[sessions.length == 1 ? 0 : instrument.shard()];
+    }
+
+    private Session getFirstSession() {
+        int index = log.getRequestIndex(0);
+        return getSession(Connection.getKey(requests, index), getInstrument(index));
     }
 
     private ScheduledExecutorService getEventLoop() {
-        return getSession(log.getRequestIndex(0)).getExecutor();
+        return getFirstSession().getExecutor();
     }
 }

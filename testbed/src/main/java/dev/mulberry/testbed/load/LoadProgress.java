@@ -7,7 +7,6 @@ import dev.mulberry.testbed.record.RequestIndex;
 import dev.mulberry.testbed.record.RequestTable;
 import dev.mulberry.testbed.record.Response;
 import dev.mulberry.testbed.record.ResponseLog;
-import dev.mulberry.testbed.record.Schedule;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
@@ -33,6 +32,7 @@ public final class LoadProgress {
 
     private final RequestTable requests;
     private final RequestIndex requestIndex;
+    private final GeneratedIdTable generatedIds;
     private final byte[] states;
     private final List<LoopLog> logs = new CopyOnWriteArrayList<>();
     private final List<SiteCounts> sites =
@@ -41,9 +41,10 @@ public final class LoadProgress {
 
     private volatile List<Cursor> historyEnds = List.of();
 
-    LoadProgress(Schedule schedule) {
-        requests = schedule.requests();
-        requestIndex = new RequestIndex(schedule);
+    LoadProgress(RequestTable requests, RequestIndex requestIndex, GeneratedIdTable generatedIds) {
+        this.requests = requests;
+        this.requestIndex = requestIndex;
+        this.generatedIds = generatedIds;
         states = new byte[requests.getCount()];
     }
 
@@ -85,7 +86,7 @@ public final class LoadProgress {
         return responseCount.sum();
     }
 
-    int findRequest(Response response) {
+    private int findRequest(Response response) {
         return requestIndex.findRequest(response.account, response.requestId);
     }
 
@@ -94,11 +95,11 @@ public final class LoadProgress {
     }
 
     synchronized void countNewEntries() {
-        logs.parallelStream().forEach(log -> log.replayNewEntries(this));
+        logs.parallelStream().forEach(log -> log.replayNewEntries(this, generatedIds));
     }
 
     ProgressDisplay startDisplay() {
-        return new ProgressDisplay(requests, requestIndex, logs);
+        return new ProgressDisplay(requests, requestIndex, generatedIds, logs);
     }
 
     void countSentRequest(int index, long lagNanos) {

@@ -1,8 +1,10 @@
 package dev.mulberry.testbed.load;
 
 import dev.mulberry.protocol.ReportType;
+import dev.mulberry.testbed.record.RequestIndex;
 import dev.mulberry.testbed.record.Response;
 import dev.mulberry.testbed.record.ResponseLog;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.agrona.collections.IntArrayList;
 
@@ -11,6 +13,8 @@ import org.agrona.collections.IntArrayList;
  * follows it, and does the lookups that would cost the loop several cache misses per response.
  */
 final class LoopLog {
+    static final int NO_TARGET = -1;
+
     // The published counts lie in the middle of an array, so that those of two loops share no cache line.
     private static final int SENT_COUNT = 32;
     private static final int RESPONSE_COUNT = 33;
@@ -21,6 +25,11 @@ final class LoopLog {
 
     private final AtomicIntegerArray published = new AtomicIntegerArray(2 * RESPONSE_COUNT);
     private final IntArrayList requestIndexes = new IntArrayList();
+    private final IntArrayList targetSequences = new IntArrayList();
+
+    /** The id of each sent request on the wire. Generated ids ascend. */
+    private long[] wireIds = new long[0];
+
     private final IntArrayList sendLagsMicros = new IntArrayList();
     private final ResponseLog responses = new ResponseLog();
     private int replayedSendCount;
@@ -38,9 +47,27 @@ final class LoopLog {
                 published.get(REJECTED_COUNT));
     }
 
-    void addRequest(int requestIndex) {
+    /** Returns the request's sequence number. {@code targetSequence} is that of the request which it amends or cancels. */
+    int addRequest(int requestIndex, int targetSequence) {
         requestIndexes.addInt(requestIndex);
+        targetSequences.addInt(targetSequence);
+        if (wireIds.length < requestIndexes.size()) {
+            wireIds = new long[2 * requestIndexes.size()];
+        }
         sendLagsMicros.addInt(0);
+        return requestIndexes.size() - 1;
+    }
+
+    /** Returns the wire id of the target of request number {@code sequence}, or 0. */
+    long getTargetWireId(int sequence) {
+        int targetSequence = targetSequences.getInt(sequence);
+        return targetSequence == NO_TARGET ? 0 : wireIds[targetSequence];
+    }
+
+    /** Returns the index in the schedule of the request that was sent with the generated {@code wireId}. Thread-safe. */
+    int findRequestIndex(long wireId) {
+        int sequence = Arrays.binarySearch(wireIds, 0, published.get(SENT_COUNT), wireId);
+        return sequence < 0 ? RequestIndex.NOT_FOUND : getRequestIndex(sequence);
     }
 
     int getRequestCount() {
@@ -60,7 +87,8 @@ final class LoopLog {
         return responses;
     }
 
-    void recordSend(int sequence, long lagNanos) {
+    void recordSend(int sequence, long wireId, long lagNanos) {
+        wireIds[sequence] = wireId;
         sendLagsMicros.setInt(sequence, Math.clamp(lagNanos / 1_000, 0, Integer.MAX_VALUE));
         published.setRelease(SENT_COUNT, sequence + 1);
     }
@@ -75,8 +103,8 @@ final class LoopLog {
         }
     }
 
-    /** Passes the entries since the last call to {@code progress}, each request before its responses. */
-    void replayNewEntries(LoadProgress progress) {
+    /** Passes the entries since the last call to {@code progress}, each request before its responses, and leaves them with the ids of the schedule. */
+    void replayNewEntries(LoadProgress progress, GeneratedIdTable generatedIds) {
         int responseCount = published.get(RESPONSE_COUNT);
         int sentCount = published.get(SENT_COUNT);
         for (int sequence = replayedSendCount; sequence < sentCount; sequence++) {
@@ -85,6 +113,9 @@ final class LoopLog {
         Response response = new Response();
         for (int row = replayedResponseCount; row < responseCount; row++) {
             responses.readResponse(row, response);
+            if (generatedIds.translateIds(response)) {
+                responses.replaceResponse(row, response);
+            }
             progress.countResponse(response);
         }
         replayedSendCount = sentCount;

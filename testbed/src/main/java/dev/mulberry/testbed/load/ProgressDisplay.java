@@ -15,10 +15,13 @@ public final class ProgressDisplay {
 
     private final RequestTable requests;
     private final RequestIndex requestIndex;
+    private final GeneratedIdTable generatedIds;
     private final List<LoopLog> logs;
     private List<LoopLog.Counts> previousCounts;
 
-    ProgressDisplay(RequestTable requests, RequestIndex requestIndex, List<LoopLog> logs) {
+    ProgressDisplay(
+            RequestTable requests, RequestIndex requestIndex, GeneratedIdTable generatedIds, List<LoopLog> logs) {
+        this.generatedIds = generatedIds;
         this.requests = requests;
         this.requestIndex = requestIndex;
         this.logs = logs;
@@ -58,6 +61,7 @@ public final class ProgressDisplay {
         for (int row = startRow; row < endRow; row += Math.ceilDiv(endRow - startRow, MAX_SAMPLES_PER_LOG)) {
             responses.readResponse(row, response);
             if (LoopLog.isTraderFill(response) && !response.queued) {
+                generatedIds.translateIds(response);
                 int index = requestIndex.findRequest(response.account, response.requestId);
                 if (index != RequestIndex.NOT_FOUND && requests.getTimeNanos(index) >= 0) {
                     latencyMicros.recordValue((response.receivedNanos - requests.getTimeNanos(index)) / 1_000);

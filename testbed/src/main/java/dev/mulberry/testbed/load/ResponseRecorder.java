@@ -68,7 +68,8 @@ final class ResponseRecorder implements SessionListener {
         response.type = ReportType.REJECTED;
         response.reason = reason;
         response.requestId = mapping.toScheduleId(request.requestId());
-        loop.recordResponse(response);
+        response.otherRequestId = 0;
+        loop.recordRejection(response, request);
     }
 
     @Override

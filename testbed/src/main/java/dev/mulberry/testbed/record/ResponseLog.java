@@ -9,6 +9,7 @@ import java.nio.ByteOrder;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The responses that one thread received, in arrival order. All responses of a connection are in one log. Another thread
@@ -26,7 +27,7 @@ public final class ResponseLog implements AutoCloseable {
     private static final int FLAGS = 8;
     private static final int NUMBERS = 9;
     private static final int NUMBER_COUNT = 10;
-    private static final int TYPICAL_WORD_COUNT = 10;
+    private static final int TYPICAL_WORD_COUNT = 11;
     private static final int MAX_WORD_COUNT = Math.ceilDiv(NUMBERS + NUMBER_COUNT * Long.BYTES, Integer.BYTES);
 
     /** A length code is a byte count, except that the largest stands for eight bytes. */
@@ -46,6 +47,8 @@ public final class ResponseLog implements AutoCloseable {
 
     /** The index in {@link #words} of each response. */
     private final RowTable firstWords = new RowTable(Integer.BYTES);
+
+    private final MutableDirectBuffer replacement = new UnsafeBuffer(new byte[MAX_WORD_COUNT * Integer.BYTES]);
 
     private long openNanos;
 
@@ -114,41 +117,37 @@ public final class ResponseLog implements AutoCloseable {
 
     public void appendResponse(Response response) {
         int firstWord = words.reserveContiguousRows(MAX_WORD_COUNT);
-        MutableDirectBuffer chunk = words.getChunk(firstWord);
-        int offset = words.getOffset(firstWord);
-        NumberCursor numbers = new NumberCursor(chunk, offset + NUMBERS, 0);
-        numbers.putNumber(response.receivedNanos - baseReceivedNanos);
-        numbers.putNumber(response.account);
-        numbers.putNumber(response.position);
-        if (response.kind != Response.Kind.CONFIRMATION) {
-            numbers.putNumber(response.timestamp - baseTimestamp);
-            numbers.putNumber(response.requestId);
-            numbers.putNumber(response.otherRequestId);
-            numbers.putNumber(response.price);
-            numbers.putNumber(response.quantity);
-            numbers.putNumber(
-                    response.type == ReportType.FILL ? response.counterpartyAccount : response.filledQuantity);
-            numbers.putNumber(response.instrument);
-        }
-        chunk.putInt(offset + LENGTHS, numbers.lengthCodes);
-        chunk.putByte(offset + SHARD, (byte) response.shard);
-        chunk.putByte(offset + ORIGIN, (byte) response.origin);
-        chunk.putByte(offset + TYPE, (byte) response.type.value());
-        chunk.putByte(offset + REASON, (byte) response.reason.value());
-        int flags = (response.terminal ? TERMINAL_FLAG : 0)
-                | (response.queued ? QUEUED_FLAG : 0)
-                | (response.maker ? MAKER_FLAG : 0)
-                | (KINDS.indexOf(response.kind) << KIND_SHIFT)
-                | (response.site << SITE_SHIFT);
-        chunk.putByte(offset + FLAGS, (byte) flags);
-        words.appendRows(Math.ceilDiv(numbers.offset - offset, Integer.BYTES));
+        int length =
+                encodeResponse(response, response.receivedNanos, words.getChunk(firstWord), words.getOffset(firstWord));
+        words.appendRows(Math.ceilDiv(length, Integer.BYTES));
         int index = firstWords.appendRows(1);
         firstWords.getChunk(index).putInt(firstWords.getOffset(index), firstWord);
     }
 
+    /**
+     * Stores a changed result of {@link #readResponse}. One thread at a time may call it, while another appends.
+     *
+     * @throws IllegalArgumentException if {@code response} takes more bytes than the one at {@code index}
+     */
+    public void replaceResponse(int index, Response response) {
+        int firstWord = getFirstWord(index);
+        MutableDirectBuffer chunk = words.getChunk(firstWord);
+        int offset = words.getOffset(firstWord);
+        NumberCursor stored = new NumberCursor(chunk, offset + NUMBERS, chunk.getInt(offset + LENGTHS));
+        for (int count = 0; count < NUMBER_COUNT; count++) {
+            stored.getNumber();
+        }
+        int length = encodeResponse(response, response.receivedNanos + openNanos, replacement, 0);
+        if (length > stored.offset - offset) {
+            throw new IllegalArgumentException(
+                    "response " + index + " has " + (stored.offset - offset) + " bytes, and its replacement " + length);
+        }
+        chunk.putBytes(offset, replacement, 0, length);
+    }
+
     /** Overwrites every field of {@code response} with the response at {@code index}. */
     public void readResponse(int index, Response response) {
-        int firstWord = firstWords.getChunk(index).getInt(firstWords.getOffset(index));
+        int firstWord = getFirstWord(index);
         MutableDirectBuffer chunk = words.getChunk(firstWord);
         int offset = words.getOffset(firstWord);
         NumberCursor numbers = new NumberCursor(chunk, offset + NUMBERS, chunk.getInt(offset + LENGTHS));
@@ -173,6 +172,40 @@ public final class ResponseLog implements AutoCloseable {
         response.maker = (flags & MAKER_FLAG) != 0;
         response.kind = KINDS.get((flags >> KIND_SHIFT) & TWO_BIT_MASK);
         response.site = (flags >> SITE_SHIFT) & TWO_BIT_MASK;
+    }
+
+    private int getFirstWord(int index) {
+        return firstWords.getChunk(index).getInt(firstWords.getOffset(index));
+    }
+
+    /** Returns the length in bytes. It may overwrite up to eight bytes beyond that. */
+    private int encodeResponse(Response response, long receivedNanos, MutableDirectBuffer chunk, int offset) {
+        NumberCursor numbers = new NumberCursor(chunk, offset + NUMBERS, 0);
+        numbers.putNumber(receivedNanos - baseReceivedNanos);
+        numbers.putNumber(response.account);
+        numbers.putNumber(response.position);
+        if (response.kind != Response.Kind.CONFIRMATION) {
+            numbers.putNumber(response.timestamp - baseTimestamp);
+            numbers.putNumber(response.requestId);
+            numbers.putNumber(response.otherRequestId);
+            numbers.putNumber(response.price);
+            numbers.putNumber(response.quantity);
+            numbers.putNumber(
+                    response.type == ReportType.FILL ? response.counterpartyAccount : response.filledQuantity);
+            numbers.putNumber(response.instrument);
+        }
+        chunk.putInt(offset + LENGTHS, numbers.lengthCodes);
+        chunk.putByte(offset + SHARD, (byte) response.shard);
+        chunk.putByte(offset + ORIGIN, (byte) response.origin);
+        chunk.putByte(offset + TYPE, (byte) response.type.value());
+        chunk.putByte(offset + REASON, (byte) response.reason.value());
+        int flags = (response.terminal ? TERMINAL_FLAG : 0)
+                | (response.queued ? QUEUED_FLAG : 0)
+                | (response.maker ? MAKER_FLAG : 0)
+                | (KINDS.indexOf(response.kind) << KIND_SHIFT)
+                | (response.site << SITE_SHIFT);
+        chunk.putByte(offset + FLAGS, (byte) flags);
+        return numbers.offset - offset;
     }
 
     void writeTo(DataOutputStream output) throws IOException {

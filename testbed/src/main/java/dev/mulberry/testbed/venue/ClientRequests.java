@@ -14,7 +14,17 @@ public final class ClientRequests {
     private ClientRequests() {}
 
     public static Request createRequest(RequestTable requests, int index, Instrument instrument, long requestIdOffset) {
-        long requestId = requests.getRequestId(index) + requestIdOffset;
+        return createRequest(
+                requests,
+                index,
+                instrument,
+                requests.getRequestId(index) + requestIdOffset,
+                requests.getTargetId(index) + requestIdOffset);
+    }
+
+    /** Gives the request the ids {@code requestId} and {@code targetId} instead of those in its row. */
+    public static Request createRequest(
+            RequestTable requests, int index, Instrument instrument, long requestId, long targetId) {
         long price = requests.getPrice(index);
         long quantity = requests.getQuantity(index);
         return switch (requests.getAction(index)) {
@@ -37,9 +47,8 @@ public final class ClientRequests {
                         quantity,
                         requests.getMinQuantity(index),
                         0);
-            case AMEND ->
-                new Amend(requestId, instrument, requests.getTargetId(index) + requestIdOffset, price, quantity);
-            case CANCEL -> new Cancel(requestId, instrument, requests.getTargetId(index) + requestIdOffset);
+            case AMEND -> new Amend(requestId, instrument, targetId, price, quantity);
+            case CANCEL -> new Cancel(requestId, instrument, targetId);
         };
     }
 }

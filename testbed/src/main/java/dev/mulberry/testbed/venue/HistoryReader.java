@@ -23,6 +23,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -39,12 +40,14 @@ public final class HistoryReader {
 
     private final Operator operator;
     private final VenueMapping mapping;
+    private final Consumer<Response> idTranslator;
     private final int hotInstrument;
     private final LongAdder transferCount = new LongAdder();
     private final LongAdder hotTransferCount = new LongAdder();
     private final LongAccumulator maxLogicalCounter = new LongAccumulator(Math::max, 0);
 
-    public HistoryReader(Operator operator, VenueMapping mapping, int hotInstrument) {
+    public HistoryReader(Operator operator, VenueMapping mapping, Consumer<Response> idTranslator, int hotInstrument) {
+        this.idTranslator = idTranslator;
         this.operator = operator;
         this.mapping = mapping;
         this.hotInstrument = hotInstrument;
@@ -129,7 +132,9 @@ public final class HistoryReader {
     private void readEvent(HistoryPage.Event event, ResponseLog fills) throws IOException {
         maxLogicalCounter.accumulate(HybridTimestamp.getLogicalCounter(event.timestamp()));
         if (event.type().equals("FILL")) {
-            fills.appendResponse(parseEvent(event));
+            Response fill = parseEvent(event);
+            idTranslator.accept(fill);
+            fills.appendResponse(fill);
         } else if (event.type().equals("TRANSFER") || event.type().equals("RELEASE")) {
             Response movement = parseEvent(event);
             // A release from the reserve is a transfer only if its recipient is another site.

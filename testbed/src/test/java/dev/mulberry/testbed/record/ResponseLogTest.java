@@ -1,6 +1,7 @@
 package dev.mulberry.testbed.record;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.mulberry.protocol.ReportType;
 import java.util.List;
@@ -30,6 +31,31 @@ class ResponseLogTest {
                         .isEqualTo(responses.get(index));
             }
         }
+    }
+
+    @Test
+    void replacesAResponseByAShorterOneWithoutChangingTheNext() {
+        try (ResponseLog log = new ResponseLog()) {
+            log.appendResponse(createResponse(() -> 1L << 50));
+            log.appendResponse(createResponse(() -> -7));
+            log.setOpenNanos(1_000);
+            Response first = readResponse(log, 0);
+            Response second = readResponse(log, 1);
+
+            first.requestId = 3;
+            log.replaceResponse(0, first);
+
+            assertThat(readResponse(log, 0)).usingRecursiveComparison().isEqualTo(first);
+            assertThat(readResponse(log, 1)).usingRecursiveComparison().isEqualTo(second);
+            first.requestId = 1L << 50;
+            assertThatIllegalArgumentException().isThrownBy(() -> log.replaceResponse(0, first));
+        }
+    }
+
+    private static Response readResponse(ResponseLog log, int index) {
+        Response response = new Response();
+        log.readResponse(index, response);
+        return response;
     }
 
     private static Response createResponse(LongSupplier numbers) {
