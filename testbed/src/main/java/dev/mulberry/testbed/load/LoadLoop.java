@@ -31,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A timer's only result is that requests are sent.
 final class LoadLoop {
-    /** Requests wait for the next tick and answers for the next read. Both waits count as latency. */
-    private static final Duration POLL_INTERVAL = Duration.ofNanos(100_000);
-
     /** Lets the loop read answers during a backlog, yet is large enough for each session's requests to share a write. */
     private static final int MAX_REQUESTS_PER_POLL = 16_384;
 
@@ -113,12 +110,12 @@ final class LoadLoop {
         }
     }
 
-    void startLoad(RunClock clock) {
+    void startLoad(RunClock clock, Duration pollInterval) {
         log.getResponses().setOpenNanos(clock.openNanos());
         timed = true;
         if (getUnsentCount() > 0) {
             getEventLoop().execute(Posix::requestPreciseTimers);
-            getFirstSession().startPolling(POLL_INTERVAL, () -> sendDueRequests(clock));
+            getFirstSession().startPolling(pollInterval, () -> sendDueRequests(clock, pollInterval.toNanos()));
         }
     }
 
@@ -153,9 +150,9 @@ final class LoadLoop {
     }
 
     /** Returns false once no request is left. */
-    private boolean sendDueRequests(RunClock clock) {
+    private boolean sendDueRequests(RunClock clock, long intervalNanos) {
         long nowNanos = clock.getElapsedNanos();
-        tracer.recordPoll(POLL_INTERVAL.toNanos(), clock.openNanos() + nowNanos);
+        tracer.recordPoll(intervalNanos, clock.openNanos() + nowNanos);
         for (int count = 0; count < MAX_REQUESTS_PER_POLL; count++) {
             if (sentCount == log.getRequestCount() || stopped) {
                 return false;
