@@ -72,6 +72,7 @@ describes its own time. The [manual](../README.md#documentation) describes today
 | [Who owns the sockets?](decisions/peer-transport.md) | The loops, with TLS in per-thread buffers | Yes |
 | [How long may a TLS key be used?](decisions/tls-key-limit.md) | A stream closes after 256 GiB | Yes |
 | [How does a gateway talk to a shard?](decisions/gateway-feed.md) | Through one ordered subscription, with no retransmission | Yes |
+| [How much of a loop may background work take?](decisions/background-share.md) | One slice of each iteration, and a third of the time | Yes |
 | [How fast are reads?](decisions/gateway-reads.md) | Each is timed at two sizes; bulk history is the slowest | Yes |
 | [Can one account delay another?](decisions/account-fairness.md) | The account with the least work is served first | Yes |
 | **Clients** | | |
@@ -92,6 +93,7 @@ describes its own time. The [manual](../README.md#documentation) describes today
 - [CPU per request in the client library and the gateway](measurements/client-cpu.md)
 - [Loops spin on CPUs of their own](measurements/dedicated-cpus.md)
 - [The engine's cost per request](measurements/engine-speed.md)
+- [What a request costs a gateway loop](measurements/gateway-cost.md)
 - [A second thread for a busy gateway loop](measurements/gateway-capacity.md)
 - [Gateway cost and overload](measurements/gateway-overload.md)
 - [An idle node's CPU](measurements/idle-cpu.md)

@@ -21,6 +21,7 @@ import dev.mulberry.node.replica.ReplicaStatus;
 import dev.mulberry.node.replica.ReplicaStatusTable;
 import dev.mulberry.node.replica.ReplicaStorage;
 import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.BackgroundScheduler;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeContext;
@@ -196,7 +197,8 @@ public final class Node {
     }
 
     private void addShardLoop(LoopContext loop) throws IOException {
-        FeedLoopState feedState = new FeedLoopState();
+        BackgroundScheduler backgroundScheduler = new BackgroundScheduler(loop.getTimeSource());
+        FeedLoopState feedState = new FeedLoopState(backgroundScheduler);
         ShippingCodecs shippingCodecs = new ShippingCodecs();
         loopsByAddress.put(
                 loop.getAddress(),
@@ -204,6 +206,7 @@ public final class Node {
                         context,
                         loop,
                         createReplicaHost(loop),
+                        backgroundScheduler,
                         shard -> createShardServices(shard, feedState, shippingCodecs)));
     }
 

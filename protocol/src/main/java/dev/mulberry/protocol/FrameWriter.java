@@ -17,18 +17,15 @@ import org.agrona.sbe.MessageEncoderFlyweight;
  */
 public final class FrameWriter {
     private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
-    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+
     private int length;
 
     /** Points {@code encoder} at a new frame and returns it. The frame counts only after {@link #endFrame}. */
     public <T extends MessageEncoderFlyweight> T beginFrame(T encoder) {
-        int headerOffset = length + LENGTH_PREFIX_BYTES;
-        header.wrap(buffer, headerOffset)
-                .blockLength(encoder.sbeBlockLength())
-                .templateId(encoder.sbeTemplateId())
-                .schemaId(encoder.sbeSchemaId())
-                .version(encoder.sbeSchemaVersion());
-        int bodyOffset = headerOffset + MessageHeaderEncoder.ENCODED_LENGTH;
+
+        writeHeader(
+                encoder.sbeBlockLength(), encoder.sbeTemplateId(), encoder.sbeSchemaId(), encoder.sbeSchemaVersion());
+        int bodyOffset = length + LENGTH_PREFIX_BYTES + MessageHeaderEncoder.ENCODED_LENGTH;
         // A field that the caller does not set must not expose the bytes of an earlier frame.
         buffer.setMemory(bodyOffset, encoder.sbeBlockLength(), (byte) 0);
         encoder.wrap(buffer, bodyOffset);
@@ -54,11 +51,7 @@ public final class FrameWriter {
         int bodyOffset = length + LENGTH_PREFIX_BYTES + MessageHeaderEncoder.ENCODED_LENGTH;
         buffer.checkLimit(bodyOffset + blockLength);
         buffer.putInt(length, MessageHeaderEncoder.ENCODED_LENGTH + blockLength, LITTLE_ENDIAN);
-        header.wrap(buffer, length + LENGTH_PREFIX_BYTES)
-                .blockLength(blockLength)
-                .templateId(templateId)
-                .schemaId(MessageHeaderEncoder.SCHEMA_ID)
-                .version(MessageHeaderEncoder.SCHEMA_VERSION);
+        writeHeader(blockLength, templateId, MessageHeaderEncoder.SCHEMA_ID, MessageHeaderEncoder.SCHEMA_VERSION);
         length = bodyOffset + blockLength;
         return bodyOffset;
     }
@@ -80,5 +73,14 @@ public final class FrameWriter {
 
     public void clear() {
         length = 0;
+    }
+
+    /** One store instead of a header encoder, which would be one more object for each writer to load. */
+    private void writeHeader(long blockLength, long templateId, long schemaId, long version) {
+        long header = blockLength << Byte.SIZE * MessageHeaderEncoder.blockLengthEncodingOffset()
+                | templateId << Byte.SIZE * MessageHeaderEncoder.templateIdEncodingOffset()
+                | schemaId << Byte.SIZE * MessageHeaderEncoder.schemaIdEncodingOffset()
+                | version << Byte.SIZE * MessageHeaderEncoder.versionEncodingOffset();
+        buffer.putLong(length + LENGTH_PREFIX_BYTES, header, LITTLE_ENDIAN);
     }
 }

@@ -4,7 +4,6 @@ import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.protocol.MessageBounds;
 import dev.mulberry.storage.history.HistoryQuery;
 import java.util.BitSet;
-import java.util.OptionalInt;
 import java.util.function.IntConsumer;
 
 /** A set of account ids, which may include {@link ReportWriter#ALL_ACCOUNTS}. */
@@ -41,10 +40,12 @@ final class AccountFilter {
         return matchesAll ? query : query.withAccount(accountIds.stream().toArray());
     }
 
-    /** Returns the only member of this set, if it has exactly one. */
-    OptionalInt findOnlyAccountId() {
-        return accountIds.cardinality() + (matchesAll ? 1 : 0) == 1
-                ? OptionalInt.of(matchesAll ? ReportWriter.ALL_ACCOUNTS : accountIds.nextSetBit(0))
-                : OptionalInt.empty();
+    int countAccounts() {
+        return accountIds.cardinality() + (matchesAll ? 1 : 0);
+    }
+
+    /** Returns the lowest member of this set, or {@link ReportWriter#ALL_ACCOUNTS} if it is empty. */
+    int getFirstAccountId() {
+        return matchesAll || accountIds.isEmpty() ? ReportWriter.ALL_ACCOUNTS : accountIds.nextSetBit(0);
     }
 }

@@ -19,6 +19,8 @@ public final class BatchReader {
     private final UnsafeBuffer buffer = new UnsafeBuffer();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private @Nullable MessageDecoderFlyweight lastDecoder;
+    private int blockLength;
+    private int schemaVersion;
 
     /** Returns a copy of bytes that are valid only during a call. */
     public static DirectBuffer copyBytes(DirectBuffer source, int offset, int length) {
@@ -49,15 +51,19 @@ public final class BatchReader {
         return header.templateId();
     }
 
+    /** Small enough for the compiler to inline, which makes the calls on {@code decoder} direct. */
     public <T extends MessageDecoderFlyweight> T decode(T decoder) {
-        int bodyOffset = header.offset() + MessageHeaderDecoder.ENCODED_LENGTH;
-        decoder.wrap(buffer, bodyOffset, header.blockLength(), header.version());
+        decoder.wrap(buffer, header.offset() + MessageHeaderDecoder.ENCODED_LENGTH, blockLength, schemaVersion);
         MessageBounds.checkLength(decoder);
-        // A message of an earlier schema version may lack fields at the end of its block, but not a whole block.
-        int minBlockLength = header.version() < decoder.sbeSchemaVersion() ? 1 : decoder.sbeBlockLength();
-        MessageBounds.checkField("blockLength", header.blockLength(), minBlockLength, Character.MAX_VALUE);
+        checkBlockLength(decoder.sbeSchemaVersion(), decoder.sbeBlockLength());
         lastDecoder = decoder;
         return decoder;
+    }
+
+    /** Returns a copy of the message that was last decoded, with its header. It must have been read to its end. */
+    public DirectBuffer copyMessage() {
+        return copyBytes(
+                buffer, header.offset(), Objects.requireNonNull(lastDecoder).limit() - header.offset());
     }
 
     /** Points {@code view} at the next {@code Bytes} field of the message that was last decoded, and moves past it. */
@@ -76,5 +82,13 @@ public final class BatchReader {
         MessageBounds.checkField(
                 "the offset of a header", offset, 0, buffer.capacity() - MessageHeaderDecoder.ENCODED_LENGTH);
         header.wrap(buffer, offset);
+        blockLength = header.blockLength();
+        schemaVersion = header.version();
+    }
+
+    /** A message of an earlier schema version may lack fields at the end of its block, but not a whole block. */
+    private void checkBlockLength(int currentSchemaVersion, int currentBlockLength) {
+        int minBlockLength = schemaVersion < currentSchemaVersion ? 1 : currentBlockLength;
+        MessageBounds.checkField("blockLength", blockLength, minBlockLength, Character.MAX_VALUE);
     }
 }

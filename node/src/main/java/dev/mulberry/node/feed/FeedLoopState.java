@@ -6,11 +6,12 @@ import dev.mulberry.node.feed.codec.FeedBatchEncoder;
 import dev.mulberry.node.feed.codec.HighestRequestIdEncoder;
 import dev.mulberry.node.feed.codec.LiveEventEncoder;
 import dev.mulberry.node.feed.codec.RequestBatchDecoder;
+import dev.mulberry.node.runtime.BackgroundScheduler;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** What the feeds of one loop's shards share: the budget for reads, and the flyweights, which thus stay in the processor's cache. */
+/** What the feeds of one loop's shards share: the scheduler of their reads, and the flyweights, which thus stay in the processor's cache. */
 public final class FeedLoopState {
-    final ReadScheduler reads = new ReadScheduler();
+    final BackgroundScheduler reads;
 
     final BatchReader reader = new BatchReader();
     final RequestBatchDecoder batchDecoder = new RequestBatchDecoder();
@@ -21,4 +22,8 @@ public final class FeedLoopState {
     final LiveEventEncoder eventEncoder = new LiveEventEncoder();
     final CommandRefusedEncoder refusedEncoder = new CommandRefusedEncoder();
     final HighestRequestIdEncoder highestIdEncoder = new HighestRequestIdEncoder();
+
+    public FeedLoopState(BackgroundScheduler reads) {
+        this.reads = reads;
+    }
 }

@@ -10,6 +10,7 @@ import dev.mulberry.node.feed.codec.RequestBatchDecoder;
 import dev.mulberry.node.feed.codec.SubscriptionEndedEncoder;
 import dev.mulberry.node.intake.CommandIntake;
 import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.BackgroundScheduler;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.node.shard.ShardService;
@@ -18,7 +19,6 @@ import dev.mulberry.protocol.MalformedFrameException;
 import dev.mulberry.protocol.MessageBounds;
 import dev.mulberry.protocol.Reason;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
@@ -40,6 +40,9 @@ public final class FeedService implements ShardService {
     private static final Logger LOGGER = LoggerFactory.getLogger(FeedService.class);
     private static final long SUBSCRIPTION_TIMEOUT_NANOS = 4 * KEEPALIVE_INTERVAL_NANOS;
 
+    /** The lookups of an account's last events and of its highest request id. */
+    private static final int ROWS_PER_STREAM = 4;
+
     private final SubscriptionTable subscriptions = new SubscriptionTable();
     private final UsedSubscriptionIds usedIds = new UsedSubscriptionIds();
     private final Int2ObjectHashMap<Subscription> subscriptionsByGateway = new Int2ObjectHashMap<>();
@@ -53,7 +56,7 @@ public final class FeedService implements ShardService {
     private final CommandIntake intake;
     private final DisconnectTimers disconnectTimers;
     private final QueryServer queryServer;
-    private final ReadScheduler reads;
+    private final BackgroundScheduler reads;
 
     // What all subscriptions were last checked against.
     private long checkedConfirmedIndex;
@@ -176,8 +179,8 @@ public final class FeedService implements ShardService {
         if (!shard.isLeader()) {
             return Loop.NO_DEADLINE;
         }
-        long deadlineNanos = queryServer.poll(nowNanos);
-        return Math.min(deadlineNanos, flushSubscriptions(nowNanos));
+        queryServer.startWaitingSteps(nowNanos);
+        return flushSubscriptions(nowNanos);
     }
 
     @Override
@@ -310,18 +313,31 @@ public final class FeedService implements ShardService {
                 laggingAccounts.setAccount(stream.accountId(), true);
             }
         }
-        OptionalInt onlyAccountId = laggingAccounts.findOnlyAccountId();
-        if (onlyAccountId.isEmpty()) {
-            // Either nothing is read, or many sessions wait for one scan after a failover.
-            readReplayPage(subscription, replayId, after, accounts, laggingAccounts);
+        reads.spendRows((long) ROWS_PER_STREAM * accounts.countAccounts());
+        long endEventCount = history.getEnd().countEvents();
+        if (after.countEvents() == endEventCount
+                && tryFinishReplay(subscription, replayId, accounts, MergedPage.createEmpty(after))) {
             return;
         }
-        reads.addJob(onlyAccountId.getAsInt(), () -> {
+        int ownerId = laggingAccounts.getFirstAccountId();
+        runReplayJob(subscription, ownerId, () -> {
+            long currentEventCount = history.getEnd().countEvents();
+            reads.spendRows(Math.min(currentEventCount - after.countEvents(), PageReader.MAX_ROWS_PER_PAGE));
+            // The other accounts may have had events since the request.
+            readReplayPage(
+                    subscription,
+                    replayId,
+                    ownerId,
+                    after,
+                    accounts,
+                    currentEventCount == endEventCount ? laggingAccounts : accounts);
+        });
+    }
+
+    private void runReplayJob(Subscription subscription, int ownerId, Runnable job) {
+        reads.runOrAddJob(ownerId, () -> {
             if (subscription.isOpen()) {
-                reads.spendRows(
-                        Math.min(history.getEnd().countEvents() - after.countEvents(), PageReader.MAX_ROWS_PER_PAGE));
-                // The other accounts may have had events since the request.
-                readReplayPage(subscription, replayId, after, accounts, accounts);
+                job.run();
                 shard.requestPoll();
             }
         });
@@ -355,6 +371,7 @@ public final class FeedService implements ShardService {
     private void readReplayPage(
             Subscription subscription,
             long replayId,
+            int ownerId,
             Cursor after,
             AccountFilter accounts,
             AccountFilter laggingAccounts) {
@@ -363,14 +380,14 @@ public final class FeedService implements ShardService {
         }
         shard.getNodeContext().getCounters().getCounter("feed_replay_reads").increment();
         pageReader.readPage(
-                after, laggingAccounts.narrowQuery(pageReader.createReplayFilter()), Long.MAX_VALUE, page -> {
-                    if (subscription.isOpen()
-                            && (page.failure() != Reason.NONE
-                                    || !tryFinishReplay(subscription, replayId, accounts, page))) {
+                after,
+                laggingAccounts.narrowQuery(pageReader.createReplayFilter()),
+                Long.MAX_VALUE,
+                page -> runReplayJob(subscription, ownerId, () -> {
+                    if (page.failure() != Reason.NONE || !tryFinishReplay(subscription, replayId, accounts, page)) {
                         subscription.addReplayPage(replayId, page, false);
                     }
-                    shard.requestPoll();
-                });
+                }));
     }
 
     /** Lowers {@code after} to before the first event that the stream may have missed in each log. */

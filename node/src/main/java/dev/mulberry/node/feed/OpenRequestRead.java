@@ -4,6 +4,7 @@ import dev.mulberry.engine.CommandWriter;
 import dev.mulberry.engine.report.OpenRequest;
 import dev.mulberry.engine.report.OpenRequests;
 import dev.mulberry.engine.report.OperatorCancels;
+import dev.mulberry.node.runtime.BackgroundScheduler;
 import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.protocol.FrameWriter;
@@ -26,11 +27,11 @@ final class OpenRequestRead {
     private static final int MAX_REQUEST_COUNT = 1024;
 
     private final MergedHistory history;
-    private final ReadScheduler reads;
+    private final BackgroundScheduler reads;
     private final QueryStep step;
     private final OpenRequests openRequests;
 
-    OpenRequestRead(MergedHistory history, ReadScheduler reads, QueryStep step) {
+    OpenRequestRead(MergedHistory history, BackgroundScheduler reads, QueryStep step) {
         this.history = history;
         this.reads = reads;
         this.step = step;

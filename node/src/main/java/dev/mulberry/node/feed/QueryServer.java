@@ -5,6 +5,7 @@ import dev.mulberry.engine.PostingQuota;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.node.feed.QueryQueue.StepKey;
 import dev.mulberry.node.feed.codec.QueryDecoder;
+import dev.mulberry.node.runtime.BackgroundScheduler;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.protocol.BookEncoder;
 import dev.mulberry.protocol.BookQueryDecoder;
@@ -48,11 +49,11 @@ final class QueryServer {
     private final QueryQueue engineQueries = new QueryQueue(Integer.MAX_VALUE);
 
     private final QueryQueue historyQueries = new QueryQueue(MAX_RUNNING_HISTORY_READS);
-    private final ReadScheduler reads;
+    private final BackgroundScheduler reads;
     private final Shard shard;
     private final MergedHistory history;
 
-    QueryServer(Shard shard, MergedHistory history, ReadScheduler reads) {
+    QueryServer(Shard shard, MergedHistory history, BackgroundScheduler reads) {
         this.reads = reads;
         this.shard = shard;
         this.history = history;
@@ -79,10 +80,8 @@ final class QueryServer {
         });
     }
 
-    /** Runs this loop's due reads, and returns the next deadline. */
-    long poll(long nowNanos) {
+    void startWaitingSteps(long nowNanos) {
         historyQueries.startSteps(nowNanos);
-        return reads.poll(nowNanos);
     }
 
     void onLeadershipLost() {
@@ -164,8 +163,7 @@ final class QueryServer {
             }
         };
         long nowNanos = shard.getLoopContext().getTimeSource().getMonotonicNanos();
-        step.queue().addStep(step.key(), step.accountId(), () -> reads.addJob(step.accountId(), job), nowNanos);
-        reads.poll(nowNanos);
+        step.queue().addStep(step.key(), step.accountId(), () -> reads.runOrAddJob(step.accountId(), job), nowNanos);
     }
 
     private void sendRequestIdStatus(QueryStep step, RequestIdQueryDecoder query) {

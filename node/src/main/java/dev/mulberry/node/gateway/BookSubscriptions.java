@@ -261,9 +261,8 @@ final class BookSubscriptions {
             int shardId = key.instrument().shard();
             Cursor known = channels.get(shardId).getProgress().getCursor();
             return !session.isSubscribed()
-                    || bookCursor.covers(Cursor.of(origin -> Math.min(
-                            known.get(origin),
-                            session.getStream(shardId).delivered.get(origin))));
+                    || bookCursor.covers(Cursor.of(
+                            origin -> Math.min(known.get(origin), session.getDeliveredPosition(shardId, origin))));
         }
 
         /** A book that a report has overtaken is skipped, and the next refresh replaces it. */

@@ -3,7 +3,6 @@ package dev.mulberry.node.gateway;
 import dev.mulberry.node.feed.BatchWriter;
 import dev.mulberry.node.feed.Cursor;
 import dev.mulberry.node.feed.ReportWriter;
-import dev.mulberry.node.feed.codec.CommandEncoder;
 import dev.mulberry.protocol.EarlierCopy;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.MassCancelAcceptedEncoder;
@@ -70,22 +69,30 @@ final class CommandQueue {
         void onDuplicate(int shardId, PendingCommand command, long firstPosition);
     }
 
-    private final ArrayDeque<PendingCommand> held = new ArrayDeque<>();
-    private final ArrayDeque<PendingCommand> unsent = new ArrayDeque<>();
+    // An ordinary command touches only the objects that are allocated first, which lie in memory beside this one.
+    private final ArrayDeque<PendingCommand> unsent = new ArrayDeque<>(3);
+    private final AdmissionControl admission;
+    private final ArrayDeque<PendingCommand> held;
     private final ThrottledCommands throttled;
-    private final ArrayDeque<PendingCommand> released = new ArrayDeque<>();
+    private final ArrayDeque<PendingCommand> released;
+    private final OverdueCancels overdueCancels;
+
     /** A ring indexed by command number. A command that was refused ahead of earlier ones leaves a null. */
     private final @Nullable PendingCommand[] inFlight;
 
-    private final OverdueCancels overdueCancels = new OverdueCancels();
-    private final CommandEncoder encoder = new CommandEncoder();
     private final GatewayContext context;
     private final int shardId;
     private final CommandPool pool;
+    private final int accountWindowSize;
     private final ShardProgress progress;
-    private final AdmissionControl admission;
     /** For each origin, the least position that a held command waits for. */
-    private final Cursor heldThreshold = new Cursor().setAll(_ -> Long.MAX_VALUE);
+    private final Cursor heldThreshold;
+
+    /** False only if no command is held, throttled or released. */
+    private boolean hasBacklog;
+
+    /** The command number of the first slot of {@link #inFlight}. An empty ring restarts there, so that the same slots stay in the cache. */
+    private long slotOriginNumber;
 
     private long firstNumber = 1;
     private long nextNumber = 1;
@@ -96,8 +103,13 @@ final class CommandQueue {
         this.shardId = shardId;
         this.progress = progress;
         pool = context.getCommandPool();
+        accountWindowSize = ThrottledCommands.getWindowSize(context);
         admission = new AdmissionControl(context, pool);
+        held = new ArrayDeque<>();
         throttled = new ThrottledCommands(context, shardId);
+        released = new ArrayDeque<>();
+        overdueCancels = new OverdueCancels();
+        heldThreshold = new Cursor().setAll(_ -> Long.MAX_VALUE);
         inFlight = new PendingCommand[Integer.highestOneBit(context.scaleSize(WINDOW_SIZE, 32))];
     }
 
@@ -105,23 +117,27 @@ final class CommandQueue {
         return getSize() == 0;
     }
 
+    boolean hasUnsentCommands() {
+        return hasBacklog || !unsent.isEmpty();
+    }
+
     long getFirstUnansweredNumber() {
         return firstNumber;
     }
 
     boolean admitsRequest(AccountUsage account, boolean isPost) {
-        return admission.admitsRequest(
-                account, getSize() - throttled.getSize() + throttled.countCommandsAhead(account), isPost);
+        int overtakenCount = hasBacklog ? throttled.getSize() - throttled.countCommandsAhead(account) : 0;
+        return admission.admitsRequest(account, getSize() - overtakenCount, isPost);
     }
 
     /** Takes ownership of {@code command}, and returns false if it is held. */
     boolean addCommand(PendingCommand command) {
-        ReportStream stream = command.getSession().getStream(shardId);
         // The stream of a closed session never starts.
         boolean started = !command.getSession().isStreamStarting(shardId)
                 || (command.cancel && command.getSession().isClosed());
         if (started && command.streamPosition == PendingCommand.UNKNOWN_POSITION) {
-            command.streamPosition = stream.delivered.get(context.getNode().getSite());
+            command.streamPosition = command.getSession()
+                    .getDeliveredPosition(shardId, context.getNode().getSite());
         }
         if (progress.isLost(command.requiredCursor)) {
             withdrawIfOvertaken(command);
@@ -134,6 +150,7 @@ final class CommandQueue {
             }
             unsent.add(command);
         } else {
+            hasBacklog = true;
             held.add(command);
             lowerHeldThreshold(command.requiredCursor);
             return false;
@@ -143,37 +160,26 @@ final class CommandQueue {
 
     /** Moves unsent commands into {@code batch}, as far as the windows allow. */
     void writeCommands(BatchWriter batch) {
+        if (firstNumber == nextNumber) {
+            slotOriginNumber = nextNumber;
+        }
+        while (!hasBacklog
+                && !unsent.isEmpty()
+                && hasRoomInFlight()
+                && unsent.element().tryEnterWindow(accountWindowSize)) {
+            writeCommand(batch, unsent.remove());
+        }
+        if (!hasUnsentCommands()) {
+            return;
+        }
         while (!unsent.isEmpty()) {
             throttled.addCommand(unsent.remove(), released);
         }
         throttled.releaseCommands(released, firstNumber, nextNumber);
-        while (!released.isEmpty() && nextNumber - firstNumber < inFlight.length) {
-            PendingCommand command = released.remove();
-            if (isAbandoned(command)) {
-                withdrawIfOvertaken(command);
-                pool.releaseCommand(command);
-                continue;
-            }
-            if (followsRefusedMassCancel(command)) {
-                withdrawIfOvertaken(command);
-                context.rejectCommand(
-                        command,
-                        command.transmitted ? REPEAT_FOLLOWS_REFUSED_MASS_CANCEL : FOLLOWS_REFUSED_MASS_CANCEL);
-                continue;
-            }
-            recordMassCancelRetry(command);
-            batch.endMessage(batch.beginMessage(encoder)
-                    .commandNumber(nextNumber)
-                    .refusable(BatchWriter.encodeFlag(!command.cancel && !command.transmitted))
-                    .accountId(command.getSession().getReportAccountId())
-                    .requestId(command.requestId)
-                    .instrumentId(command.instrumentId)
-                    .repeatOnly(BatchWriter.encodeFlag(command.ruleRejection != null))
-                    .putCommand(command.bytes, 0, command.length));
-            command.retransmitted = command.transmitted;
-            command.transmitted = true;
-            inFlight[getSlot(nextNumber++)] = command;
+        while (!released.isEmpty() && hasRoomInFlight()) {
+            writeCommand(batch, released.remove());
         }
+        hasBacklog = held.size() + throttled.getSize() + released.size() > 0;
     }
 
     /** Makes every command unsent again, in the order of its account. */
@@ -217,7 +223,7 @@ final class CommandQueue {
             }
             // The leader's refusal follows its earlier events in the feed.
             EarlierCopy earlierCopy = reason == Reason.OVERLOADED && !command.cancel
-                    ? command.getSession().getStream(shardId).checkEarlierCopy(command.requestId)
+                    ? command.getSession().checkEarlierCopy(shardId, command.requestId)
                     : EarlierCopy.NOT_CHECKED;
             context.rejectCommand(command, uncertain ? REPEAT_REFUSED : Objects.requireNonNull(rejection), earlierCopy);
         }
@@ -260,10 +266,40 @@ final class CommandQueue {
                 completeCommand(command);
             }
         }
-        if (held.isEmpty() || !progress.getCursor().reachesAnyOf(heldThreshold)) {
+        if (!hasBacklog || held.isEmpty() || !progress.getCursor().reachesAnyOf(heldThreshold)) {
             return;
         }
         scanHeldCommands();
+    }
+
+    private boolean hasRoomInFlight() {
+        return nextNumber - firstNumber < inFlight.length;
+    }
+
+    private void writeCommand(BatchWriter batch, PendingCommand command) {
+        if (isAbandoned(command)) {
+            withdrawIfOvertaken(command);
+            pool.releaseCommand(command);
+            return;
+        }
+        if (followsRefusedMassCancel(command)) {
+            withdrawIfOvertaken(command);
+            context.rejectCommand(
+                    command, command.transmitted ? REPEAT_FOLLOWS_REFUSED_MASS_CANCEL : FOLLOWS_REFUSED_MASS_CANCEL);
+            return;
+        }
+        recordMassCancelRetry(command);
+        batch.endMessage(batch.beginMessage(context.getCodecs().command)
+                .commandNumber(nextNumber)
+                .refusable(BatchWriter.encodeFlag(!command.cancel && !command.transmitted))
+                .accountId(command.getSession().getReportAccountId())
+                .requestId(command.requestId)
+                .instrumentId(command.instrumentId)
+                .repeatOnly(BatchWriter.encodeFlag(command.ruleRejection != null))
+                .putCommand(command.bytes, 0, command.length));
+        command.retransmitted = command.transmitted;
+        command.transmitted = true;
+        inFlight[getSlot(nextNumber++)] = command;
     }
 
     private void scanHeldCommands() {
@@ -352,7 +388,7 @@ final class CommandQueue {
     /** Appends a withdrawal to {@link #unsent}, and returns true, if the session created a mass cancel after {@code command}. */
     private boolean withdrawIfOvertaken(PendingCommand command) {
         Session session = command.getSession();
-        long massCancelId = session.getMassCancels().findCoveringId(command.requestId, command.instrumentId);
+        long massCancelId = session.findCoveringMassCancelId(command.requestId, command.instrumentId);
         if (massCancelId == SessionMassCancels.NOT_COVERED || !command.withdrawable) {
             return false;
         }
@@ -363,23 +399,21 @@ final class CommandQueue {
     }
 
     private boolean followsRefusedMassCancel(PendingCommand command) {
-        RefusedMassCancels refused = command.getSession().getStream(shardId).refusedMassCancels;
+        RefusedMassCancels refused = command.getSession().findRefusedMassCancels(shardId);
         return refused != null && command.withdrawable && refused.blocksRequest(command.arrivalNanos);
     }
 
     private void recordMassCancelRefusal(PendingCommand command) {
         if (command.isMassCancel()) {
-            ReportStream stream = command.getSession().getStream(shardId);
-            if (stream.refusedMassCancels == null) {
-                stream.refusedMassCancels = new RefusedMassCancels();
-            }
-            stream.refusedMassCancels.addRefusal(command.requestId, context.getNowNanos());
+            command.getSession()
+                    .getOrCreateRefusedMassCancels(shardId)
+                    .addRefusal(command.requestId, context.getNowNanos());
         }
     }
 
     private void recordMassCancelRetry(PendingCommand command) {
         RefusedMassCancels refused =
-                command.isMassCancel() ? command.getSession().getStream(shardId).refusedMassCancels : null;
+                command.isMassCancel() ? command.getSession().findRefusedMassCancels(shardId) : null;
         if (refused != null) {
             refused.recordRetry(command.requestId);
         }
@@ -410,7 +444,7 @@ final class CommandQueue {
         // The logged answer never reaches a session without this shard, and can wait for seconds behind a replay.
         if (command.cancelTargetId != PendingCommand.NO_TARGET
                 && (!command.getSession().hasShard(shardId)
-                        || command.getSession().getStream(shardId).state == ReportStream.State.REPLAYING)) {
+                        || command.getSession().isStreamReplaying(shardId))) {
             acknowledgeCancel(command, command.cancelTargetId);
         }
         // The refusal of an earlier copy can arrive after this one was sent.
@@ -436,11 +470,12 @@ final class CommandQueue {
     }
 
     private int getSize() {
-        return held.size() + unsent.size() + throttled.getSize() + released.size() + (int) (nextNumber - firstNumber);
+        int backlogSize = hasBacklog ? held.size() + throttled.getSize() + released.size() : 0;
+        return backlogSize + unsent.size() + (int) (nextNumber - firstNumber);
     }
 
     private int getSlot(long commandNumber) {
-        return (int) commandNumber & (inFlight.length - 1);
+        return (int) (commandNumber - slotOriginNumber) & (inFlight.length - 1);
     }
 
     private @Nullable PendingCommand findInFlight(long commandNumber) {

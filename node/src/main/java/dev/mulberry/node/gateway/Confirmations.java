@@ -5,9 +5,7 @@ import dev.mulberry.protocol.ConfirmationEncoder;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
-import java.util.ArrayDeque;
 import java.util.Arrays;
-import org.agrona.collections.LongArrayQueue;
 
 /**
  * Tells sessions when a second site holds their fills in one shard.
@@ -19,11 +17,10 @@ import org.agrona.collections.LongArrayQueue;
 final class Confirmations {
     private static final int QUEUE_CAPACITY = 32 * 1024;
 
-    private final LongArrayQueue queuedPositions = new LongArrayQueue();
-    private final ArrayDeque<ReportStream> queuedStreams = new ArrayDeque<>();
-    private final UnorderedFills[] unorderedFillsByOrigin = new UnorderedFills[Protocol.MAX_SITE_COUNT];
     private final Cursor confirmed = new Cursor();
-    private final ConfirmationEncoder encoder = new ConfirmationEncoder();
+    private final FillQueue queuedFills = new FillQueue();
+    private final UnorderedFills[] unorderedFillsByOrigin = new UnorderedFills[Protocol.MAX_SITE_COUNT];
+    private final ConfirmationEncoder encoder;
     private final short shardId;
     private final int site;
     private final boolean hasSecondSite;
@@ -36,45 +33,45 @@ final class Confirmations {
 
     Confirmations(GatewayContext context, int shardId) {
         this.shardId = (short) shardId;
+        encoder = context.getCodecs().confirmation;
         site = context.getNode().getSite();
         hasSecondSite = context.getNode().getTopology().getSiteCount() > 1;
         queueCapacity = context.scaleSize(QUEUE_CAPACITY, 8);
         Arrays.setAll(
                 unorderedFillsByOrigin,
-                origin -> new UnorderedFills((stream, position) -> sendConfirmation(stream, origin, position)));
+                origin -> new UnorderedFills((session, position) -> sendConfirmation(session, origin, position)));
     }
 
     /** Records a fill of this site's log that was just reported. */
-    void addLocalFill(ReportStream stream, long position) {
+    void addLocalFill(Session session, long position) {
         if (hasSecondSite
                 && position >= lastQueuedPosition
                 && position > confirmed.get(site)
-                && queuedStreams.size() < queueCapacity) {
-            queuedPositions.addLong(position);
-            queuedStreams.add(stream);
+                && queuedFills.getSize() < queueCapacity) {
+            queuedFills.addFill(session, position);
             lastQueuedPosition = position;
         } else if (hasSecondSite && position > confirmed.get(site)) {
-            awaitConfirmation(stream, site, position);
+            awaitConfirmation(session, site, position);
         } else {
-            addUnorderedFills(stream, site, position);
+            addUnorderedFills(session, site, position);
         }
     }
 
     /** Records that the session may hold unconfirmed fills anywhere up to {@code position}. */
-    void addUnorderedFills(ReportStream stream, int origin, long position) {
+    void addUnorderedFills(Session session, int origin, long position) {
         if (!hasSecondSite) {
             return;
         }
-        sendConfirmation(stream, origin, Math.min(position, confirmed.get(origin)));
-        awaitConfirmation(stream, origin, position);
+        sendConfirmation(session, origin, Math.min(position, confirmed.get(origin)));
+        awaitConfirmation(session, origin, position);
     }
 
     /** Forgets the fills beyond the end of a closed log, and returns whether the session had any. */
-    boolean removeLostFills(ReportStream stream, int origin, ShardProgress progress) {
-        long position = unorderedFillsByOrigin[origin].getNewestPosition(stream);
+    boolean removeLostFills(Session session, int origin, ShardProgress progress) {
+        long position = unorderedFillsByOrigin[origin].getNewestPosition(session);
         long survivingPosition = progress.clampToCutoff(origin, position);
         if (survivingPosition != position) {
-            unorderedFillsByOrigin[origin].setNewestPosition(stream, survivingPosition);
+            unorderedFillsByOrigin[origin].setNewestPosition(session, survivingPosition);
         }
         return survivingPosition != position;
     }
@@ -89,45 +86,37 @@ final class Confirmations {
                 unorderedOriginMask &= unorderedFillsByOrigin[origin].isEmpty() ? ~(1 << origin) : -1;
             }
         }
-        while (!queuedPositions.isEmpty() && queuedPositions.peekLong() <= confirmed.get(site)) {
-            ReportStream stream = queuedStreams.remove();
-            if (queuedPositions.pollLong() > stream.confirmedPosition) {
-                stream.confirmedPosition = confirmed.get(site);
-                sendConfirmation(stream, site, stream.confirmedPosition);
+        long position = confirmed.get(site);
+        while (queuedFills.getOldestPosition() <= position && queuedFills.getSize() > 0) {
+            Session session = queuedFills.removeOldest();
+            if (session.recordConfirmation(shardId, position)) {
+                sendConfirmation(session, site, position);
             }
         }
     }
 
     /** Releases closed sessions, which a long partition would otherwise keep in memory. Amortized constant time. */
-    void onSessionClosed(ReportStream closedStream) {
-        for (UnorderedFills fills : unorderedFillsByOrigin) {
-            fills.removeStream(closedStream);
+    void onSessionClosed(Session session) {
+        for (int origin = 0; (unorderedOriginMask >> origin) != 0; origin++) {
+            unorderedFillsByOrigin[origin].removeSession(session);
         }
-        if (++closedSessionCount * 32L < queuedStreams.size()) {
-            return;
-        }
-        closedSessionCount = 0;
-        for (int remainingCount = queuedStreams.size(); remainingCount > 0; remainingCount--) {
-            ReportStream stream = queuedStreams.remove();
-            long position = queuedPositions.pollLong();
-            if (!stream.session.isClosed()) {
-                queuedStreams.add(stream);
-                queuedPositions.addLong(position);
-            }
+        if (++closedSessionCount * 32L >= queuedFills.getSize()) {
+            closedSessionCount = 0;
+            queuedFills.removeClosedSessions();
         }
     }
 
-    private void awaitConfirmation(ReportStream stream, int origin, long position) {
+    private void awaitConfirmation(Session session, int origin, long position) {
         UnorderedFills fills = unorderedFillsByOrigin[origin];
-        if (position > confirmed.get(origin) && position > fills.getNewestPosition(stream)) {
-            fills.setNewestPosition(stream, position);
+        if (position > confirmed.get(origin) && position > fills.getNewestPosition(session)) {
+            fills.setNewestPosition(session, position);
             unorderedOriginMask |= 1 << origin;
         }
     }
 
-    private void sendConfirmation(ReportStream stream, int origin, long position) {
+    private void sendConfirmation(Session session, int origin, long position) {
         if (position != LogPosition.START) {
-            FrameWriter output = stream.session.getDeferredOutput();
+            FrameWriter output = session.getDeferredOutput();
             output.endFrame(output.beginFrame(encoder)
                     .shard(shardId)
                     .origin((short) origin)

@@ -1,6 +1,8 @@
 package dev.mulberry.node.gateway;
 
 import dev.mulberry.node.feed.BatchWriter;
+import dev.mulberry.node.feed.ReportWriter;
+import dev.mulberry.node.runtime.BackgroundScheduler;
 import dev.mulberry.node.runtime.FairScheduler;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeContext;
@@ -27,6 +29,9 @@ final class GatewayContext {
     /** What one poll spends on waiting input and book updates: about half a millisecond. */
     static final int ROWS_PER_POLL = 4096;
 
+    /** The owner of the background jobs that serve no single account. */
+    static final int LOOP_OWNER_ID = ReportWriter.ALL_ACCOUNTS - 1;
+
     private final WriteScheduler writeScheduler;
     private final SubscriberTable subscribers = new SubscriberTable();
     private final Map<Reason, LongAdder> rejectionCounters = new EnumMap<>(Reason.class);
@@ -37,6 +42,8 @@ final class GatewayContext {
     private final FairScheduler scheduler = new FairScheduler();
     private final List<SessionInput> stalledInputs = new ArrayList<>();
     private final ElectionGate electionGate = new ElectionGate();
+    private final FeedCodecs codecs = new FeedCodecs();
+    private final BackgroundScheduler backgroundScheduler;
     private final CommandPool commandPool;
     private final Set<Session> subscribedSessions = new LinkedHashSet<>();
     private static final long BATCH_INTERVAL_NANOS = 250_000;
@@ -47,8 +54,14 @@ final class GatewayContext {
     private final LoopContext loop;
     private final LeaderRouter router;
     private final FillTimer fillTimer;
+
+    @SuppressWarnings("UnusedVariable") // See keepLoadedValue.
+    private long prefetchSink;
+
     private long pollNumber;
     private long channelsToPoll;
+    private long replayingShardMask;
+    private BatchWriter sharedBatch = new BatchWriter();
 
     GatewayContext(NodeContext node, LoopContext loop) {
         fillTimer = new FillTimer(loop);
@@ -56,6 +69,7 @@ final class GatewayContext {
         this.pacer = new Pacer(BATCH_INTERVAL_NANOS, BATCHES_PER_ROUND_TRIP, node::getSiteNodeCount);
         this.loop = loop;
         router = new LeaderRouter(node, loop);
+        backgroundScheduler = new BackgroundScheduler(loop.getTimeSource());
         writeScheduler = new WriteScheduler(node.getCounters().getCounter("gateway_client_writes"));
         for (ClientResource resource : ClientResource.values()) {
             memoryLimits.put(resource, new MemoryLimit(resource, node.getSettings()));
@@ -79,9 +93,44 @@ final class GatewayContext {
         return scheduler;
     }
 
+    BackgroundScheduler getBackgroundScheduler() {
+        return backgroundScheduler;
+    }
+
+    FeedCodecs getCodecs() {
+        return codecs;
+    }
+
+    /** Returns the writer in which all channels build the batches that they send at once. */
+    BatchWriter getSharedBatch() {
+        return sharedBatch;
+    }
+
+    /** Leaves the shared writer to the channel whose batch the transport has refused. */
+    void replaceSharedBatch() {
+        sharedBatch = new BatchWriter();
+    }
+
+    /** Returns whether any stream of the shard waits for a replay page. */
+    boolean isShardReplaying(int shardId) {
+        return Protocol.hasShard(replayingShardMask, shardId);
+    }
+
+    void setShardReplaying(int shardId, boolean replaying) {
+        replayingShardMask = replaying ? replayingShardMask | 1L << shardId : replayingShardMask & ~(1L << shardId);
+    }
+
     /** Charges work to the account whose message or job is being handled. */
     void spendRows(long rowCount) {
         scheduler.getBudget().spendRows(rowCount);
+    }
+
+    /**
+     * Keeps the compiler from removing the loads that gave {@code value}. Java has no prefetch instruction, but adjacent independent loads
+     * overlap their cache misses, which a request would otherwise wait for one after another.
+     */
+    void keepLoadedValue(long value) {
+        prefetchSink += value;
     }
 
     long getPollNumber() {

@@ -11,6 +11,7 @@ import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.LoopRole;
 import dev.mulberry.node.runtime.MessageHeaders;
 import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.AmendDecoder;
 import dev.mulberry.protocol.BookQueryDecoder;
 import dev.mulberry.protocol.CancelDecoder;
@@ -133,13 +134,15 @@ public final class GatewayLoop implements ClientAcceptor {
                         Address.getNodeId(source), reader.decode(announcement).term());
             }
         } catch (MalformedFrameException e) {
-            LOGGER.warn("Malformed message from {}", Address.formatAddress(source), e);
-            channel.resubscribe();
+            channel.onMalformedMessage(e);
         }
     }
 
     @Override
     public void onPeerDisconnected(int nodeId) {
+        if (NodeId.getSite(nodeId) == context.getNode().getSite()) {
+            context.getBackgroundScheduler().beginFailover();
+        }
         channels.forEach(channel -> channel.onPeerDisconnected(nodeId));
     }
 
@@ -160,6 +163,10 @@ public final class GatewayLoop implements ClientAcceptor {
                 .setLoadPressure(
                         Math.max(loop.getLoadPressure(), context.getPacer().getNetworkPressure()));
         sessions.flushSessions(nowNanos);
+        if (context.getBackgroundScheduler().hasJobs()) {
+            loop.getTransport().flush();
+        }
+        deadlineNanos = Math.min(deadlineNanos, context.getBackgroundScheduler().poll());
         long sendNanos = context.hasChannelsToPoll() ? nowNanos : channelDeadlineNanos;
         deadlineNanos =
                 Math.min(deadlineNanos, Math.max(sendNanos, context.getPacer().getNextBatchNanos()));

@@ -35,7 +35,7 @@ final class HeldRefusals {
         if (refusals.size() == MAX_COUNT) {
             sendOldest(/* feedIsCurrent= */ false);
         }
-        session.getStream(shardId).watchRequestId(requestId);
+        session.watchRequestId(shardId, requestId);
         refusals.add(new Refusal(session, requestId, rejection, batchSequence, expiryNanos));
     }
 
@@ -55,7 +55,7 @@ final class HeldRefusals {
     private void sendOldest(boolean feedIsCurrent) {
         Refusal refusal = refusals.remove();
         Session session = refusal.session();
-        EarlierCopy earlierCopy = session.getStream(shardId).unwatchRequestId(refusal.requestId());
+        EarlierCopy earlierCopy = session.unwatchRequestId(shardId, refusal.requestId());
         if (!session.isClosed()) {
             context.rejectRequest(
                     session,

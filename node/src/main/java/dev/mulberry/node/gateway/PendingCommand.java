@@ -84,6 +84,12 @@ final class PendingCommand {
         }
     }
 
+    /** Counts the command against its account's window and returns true, unless the window has {@code windowSize} commands. */
+    boolean tryEnterWindow(int windowSize) {
+        setInWindow(getSession().getUsage().windowCommandCount < windowSize);
+        return inWindow;
+    }
+
     /** Returns whether it is a mass cancel itself, and not one of its withdrawals. */
     boolean isMassCancel() {
         return massCancel != null && withdrawnRequestId == NO_TARGET;

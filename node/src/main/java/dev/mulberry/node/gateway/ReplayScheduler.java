@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -19,6 +20,8 @@ import org.agrona.collections.Long2ObjectHashMap;
 final class ReplayScheduler {
     private static final int MAX_OUTSTANDING_PAGE_COUNT = 2;
     private static final int MAX_GROUP_SIZE = 2048;
+    /** Includes the handling of the stream's highest request id, and so spaces the pages of a failover. */
+    private static final int ROWS_PER_STREAM = 4;
 
     /** All streams that lag by fewer events than this belong to one group. */
     private static final long SHORT_LAG_EVENT_COUNT = 1 << 16;
@@ -28,100 +31,123 @@ final class ReplayScheduler {
     /** Streams whose start timestamps fall into one such interval start together, at the earliest. */
     private static final long START_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    private final ArrayDeque<ReportStream> waitingStreams = new ArrayDeque<>();
-    private final Long2ObjectHashMap<List<ReportStream>> groupsByReplayId = new Long2ObjectHashMap<>();
+    private final GatewayContext context;
+    private final int shardId;
     private final Cursor feedCursor;
+    private final ArrayDeque<Session> waitingSessions = new ArrayDeque<>();
+    private final Long2ObjectHashMap<List<Session>> groupsByReplayId = new Long2ObjectHashMap<>();
     private long nextReplayId;
 
-    ReplayScheduler(Cursor feedCursor) {
+    ReplayScheduler(GatewayContext context, int shardId, Cursor feedCursor) {
+        this.context = context;
+        this.shardId = shardId;
         this.feedCursor = feedCursor;
     }
 
-    void addStream(ReportStream stream) {
-        waitingStreams.add(stream);
+    void addStream(Session session) {
+        waitingSessions.add(session);
+        context.setShardReplaying(shardId, true);
     }
 
     /** Releases closed sessions, which would accumulate while the shard has no leader. */
     void removeClosedStreams() {
-        waitingStreams.removeIf(stream -> stream.session.isClosed());
+        waitingSessions.removeIf(Session::isClosed);
+        updateReplayingFlag();
     }
 
-    boolean isIdle() {
-        return waitingStreams.isEmpty() && groupsByReplayId.isEmpty();
+    boolean canRequestPage() {
+        return !waitingSessions.isEmpty() && groupsByReplayId.size() < MAX_OUTSTANDING_PAGE_COUNT;
     }
 
-    /** Returns the streams that asked for the page and still have room for it. The caller adds those that need more. */
-    List<ReportStream> takeGroup(long replayId) {
-        List<ReportStream> writableStreams = new ArrayList<>();
-        for (ReportStream stream :
-                Objects.requireNonNullElse(groupsByReplayId.remove(replayId), List.<ReportStream>of())) {
-            (stream.session.acceptsReports() ? writableStreams : waitingStreams).add(stream);
-        }
-        return writableStreams;
+    boolean hasGroup(long replayId) {
+        return groupsByReplayId.containsKey(replayId);
+    }
+
+    /** Returns the sessions that asked for the page, or none if {@code replayId} is unknown. */
+    List<Session> getGroup(long replayId) {
+        return Objects.requireNonNullElseGet(groupsByReplayId.get(replayId), ArrayList::new);
+    }
+
+    /** Moves the sessions that have no room for more of their page from {@code group} to the waiting ones. */
+    void removeBlockedStreams(List<Session> group) {
+        group.removeIf(session -> !session.acceptsReports() && waitingSessions.add(session));
+    }
+
+    /** Ends a page. The caller adds the streams that need more. */
+    void removeGroup(long replayId) {
+        groupsByReplayId.remove(replayId);
+        updateReplayingFlag();
     }
 
     void clear() {
-        waitingStreams.clear();
+        waitingSessions.clear();
         groupsByReplayId.clear();
+        updateReplayingFlag();
     }
 
-    void writeRequests(BatchWriter batch) {
-        while (!waitingStreams.isEmpty() && groupsByReplayId.size() < MAX_OUTSTANDING_PAGE_COUNT) {
-            List<ReportStream> group = takeNextGroup();
+    /** Asks for the pages that may be outstanding, and gets the batch from {@code batchSource} only if there is one. */
+    void writeRequests(Supplier<BatchWriter> batchSource) {
+        while (canRequestPage()) {
+            List<Session> group = takeNextGroup();
+            context.getBackgroundScheduler().spendRows(waitingSessions.size() + (long) ROWS_PER_STREAM * group.size());
             if (group.isEmpty()) {
-                return;
+                break;
             }
             groupsByReplayId.put(nextReplayId, group);
-            writeRequest(batch, nextReplayId++, group);
+            writeRequest(batchSource.get(), nextReplayId++, group);
         }
+        updateReplayingFlag();
     }
 
-    private List<ReportStream> takeNextGroup() {
-        List<ReportStream> group = new ArrayList<>();
-        for (int remainingCount = waitingStreams.size(); remainingCount > 0; remainingCount--) {
-            ReportStream stream = waitingStreams.remove();
-            stream.startsAtTimestamp =
-                    stream.state == ReportStream.State.STARTING && !stream.session.mayStartAtPresent();
-            if (stream.session.acceptsReports()
-                    && group.size() < MAX_GROUP_SIZE
-                    && (group.isEmpty() || getGroupKey(stream) == getGroupKey(group.getFirst()))) {
-                group.add(stream);
-            } else if (!stream.session.isClosed()) {
-                waitingStreams.add(stream);
+    private void updateReplayingFlag() {
+        context.setShardReplaying(shardId, !waitingSessions.isEmpty() || !groupsByReplayId.isEmpty());
+    }
+
+    private List<Session> takeNextGroup() {
+        List<Session> group = new ArrayList<>();
+        long groupKey = 0;
+        for (int remainingCount = waitingSessions.size(); remainingCount > 0; remainingCount--) {
+            Session session = waitingSessions.remove();
+            if (session.isStreamStarting(shardId) && !session.mayStartAtPresent()) {
+                session.requireTimestampStart(shardId);
+            }
+            long key = getGroupKey(session);
+            if (session.acceptsReports() && group.size() < MAX_GROUP_SIZE && (group.isEmpty() || key == groupKey)) {
+                groupKey = key;
+                group.add(session);
+            } else if (!session.isClosed()) {
+                waitingSessions.add(session);
             }
         }
         return group;
     }
 
     /** Returns the stream's lag on a logarithmic scale. Streams without any, which only lost their leader, are a group of their own. */
-    private long getGroupKey(ReportStream stream) {
-        if (stream.startsAtTimestamp) {
-            return STARTING_GROUP - 1 - stream.session.getStartTimestamp() / START_INTERVAL_NANOS;
+    private long getGroupKey(Session session) {
+        if (session.startsAtTimestamp(shardId)) {
+            return STARTING_GROUP - 1 - session.getStartTimestamp() / START_INTERVAL_NANOS;
         }
-        long lagEventCount = Math.max(0, feedCursor.countEvents() - stream.delivered.countEvents());
-        return stream.state == ReportStream.State.STARTING
-                ? STARTING_GROUP
-                : Long.signum(lagEventCount) + Long.highestOneBit(lagEventCount / SHORT_LAG_EVENT_COUNT);
+        if (session.isStreamStarting(shardId)) {
+            return STARTING_GROUP;
+        }
+        Cursor delivered = session.copyDeliveredCursor(shardId, context.getCodecs().cursor);
+        long lagEventCount = Math.max(0, feedCursor.countEvents() - delivered.countEvents());
+        return Long.signum(lagEventCount) + Long.highestOneBit(lagEventCount / SHORT_LAG_EVENT_COUNT);
     }
 
-    private static long findEarliestStart(List<ReportStream> group) {
-        return group.stream()
-                .mapToLong(stream -> stream.session.getStartTimestamp())
-                .min()
-                .orElseThrow();
+    private static long findEarliestStart(List<Session> group) {
+        return group.stream().mapToLong(Session::getStartTimestamp).min().orElseThrow();
     }
 
-    private void writeRequest(BatchWriter batch, long replayId, List<ReportStream> group) {
+    private void writeRequest(BatchWriter batch, long replayId, List<Session> group) {
         ReplayRequestEncoder request = batch.beginMessage(new ReplayRequestEncoder())
                 .replayId(replayId)
-                .fromPresent(BatchWriter.encodeFlag(group.getFirst().state == ReportStream.State.STARTING))
-                .startTimestamp(group.getFirst().startsAtTimestamp ? findEarliestStart(group) : 0);
+                .fromPresent(BatchWriter.encodeFlag(group.getFirst().isStreamStarting(shardId)))
+                .startTimestamp(group.getFirst().startsAtTimestamp(shardId) ? findEarliestStart(group) : 0);
         ReplayRequestEncoder.StreamsEncoder streams = request.streamsCount(group.size());
-        for (ReportStream stream : group) {
-            Cursor after = stream.delivered;
-            streams.next()
-                    .accountId(stream.session.getReportAccountId())
-                    .putAfter(after.get(0), after.get(1), after.get(2));
+        for (Session session : group) {
+            Cursor after = session.copyDeliveredCursor(shardId, context.getCodecs().cursor);
+            streams.next().accountId(session.getReportAccountId()).putAfter(after.get(0), after.get(1), after.get(2));
         }
         batch.endMessage(request);
     }

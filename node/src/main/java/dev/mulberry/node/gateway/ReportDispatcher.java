@@ -8,36 +8,26 @@ import dev.mulberry.node.feed.BatchReader;
 import dev.mulberry.node.feed.Cursor;
 import dev.mulberry.node.feed.ReportWriter;
 import dev.mulberry.node.feed.codec.LiveEventDecoder;
-import dev.mulberry.node.feed.codec.ReplayPageDecoder;
-import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.MalformedFrameException;
 import dev.mulberry.protocol.MessageBounds;
 import dev.mulberry.protocol.Protocol;
-import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.StreamPositionsEncoder;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one shard's live and replayed events into each session's execution reports, without gap or repeat. */
 final class ReportDispatcher {
-    private static final long REPLAY_GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-    private final UnsafeBuffer eventBytes = new UnsafeBuffer();
-    private final Event event = new Event();
-    private final StreamPositionsEncoder positionsEncoder = new StreamPositionsEncoder();
     private final GatewayContext context;
     private final int shardId;
     private final int site;
     private final ShardProgress progress;
     private final ReportWriter reportWriter;
-    private final ReplayScheduler replays;
     private final Confirmations confirmations;
+    private final ReplayScheduler replays;
     private final SubscriberTable subscribers;
+    private final Event event;
 
     ReportDispatcher(GatewayContext context, int shardId, ShardProgress progress) {
         this.context = context;
@@ -45,9 +35,10 @@ final class ReportDispatcher {
         this.progress = progress;
         site = context.getNode().getSite();
         reportWriter = new ReportWriter(shardId, false);
-        replays = new ReplayScheduler(progress.getCursor());
         confirmations = new Confirmations(context, shardId);
+        replays = new ReplayScheduler(context, shardId, progress.getCursor());
         subscribers = context.getSubscribers();
+        event = context.getCodecs().event;
     }
 
     ReplayScheduler getReplays() {
@@ -59,164 +50,134 @@ final class ReportDispatcher {
     }
 
     /** Starts a stream. {@code unconfirmed} holds the client's newest unconfirmed fill of each origin. */
-    void addStream(ReportStream stream, Cursor unconfirmed) {
+    void addStream(Session session, Cursor unconfirmed) {
         for (int origin = 0; origin < Protocol.MAX_SITE_COUNT; origin++) {
-            long deliveredPosition = progress.clampToCutoff(origin, stream.delivered.get(origin));
+            long claimedPosition = session.getDeliveredPosition(shardId, origin);
+            long deliveredPosition = progress.clampToCutoff(origin, claimedPosition);
             long fillPosition = progress.clampToCutoff(origin, unconfirmed.get(origin));
             if (fillPosition != unconfirmed.get(origin)) {
-                stream.session.sendLogClosed(shardId, origin, fillPosition);
-            } else if (deliveredPosition != stream.delivered.get(origin)) {
-                stream.session.sendLogClosed(shardId, origin, deliveredPosition);
+                session.sendLogClosed(shardId, origin, fillPosition);
+            } else if (deliveredPosition != claimedPosition) {
+                session.sendLogClosed(shardId, origin, deliveredPosition);
             }
-            stream.delivered.set(origin, deliveredPosition);
-            confirmations.addUnorderedFills(stream, origin, fillPosition);
+            session.setDeliveredPosition(shardId, origin, deliveredPosition);
+            confirmations.addUnorderedFills(session, origin, fillPosition);
         }
-        replays.addStream(stream);
+        replays.addStream(session);
     }
 
     /** Makes a stream continue from history, at the last event that the feed brought. */
-    void pauseStream(ReportStream stream) {
-        if (stream.state == ReportStream.State.LIVE) {
-            stream.delivered.advanceTo(progress.getCursor());
-            stream.state = ReportStream.State.REPLAYING;
+    void pauseStream(Session session) {
+        if (session.isStreamLive(shardId)) {
+            session.advanceDeliveredCursor(shardId, progress.getCursor());
+            session.setStreamReplaying(shardId);
         }
-        if (stream.session.hasShard(shardId)) {
-            replays.addStream(stream);
+        if (session.hasShard(shardId)) {
+            replays.addStream(session);
         }
     }
 
     /** Tells the session how far its stream is complete, so that its next replay starts there. */
-    void sendPositionIfAdvanced(ReportStream stream) {
-        if (stream.state == ReportStream.State.LIVE) {
-            stream.delivered.advanceTo(progress.getCursor());
+    void sendPositionIfAdvanced(Session session) {
+        if (session.isStreamLive(shardId)) {
+            session.advanceDeliveredCursor(shardId, progress.getCursor());
         }
-        if (stream.delivered.countEvents() > stream.announcedEventCount) {
-            sendPosition(stream);
+        Cursor cursor = session.copyDeliveredCursor(shardId, context.getCodecs().cursor);
+        if (cursor.countEvents() > session.getAnnouncedEventCount(shardId)) {
+            sendPosition(session);
         }
+    }
+
+    void sendPosition(Session session) {
+        Cursor cursor = session.copyDeliveredCursor(shardId, context.getCodecs().cursor);
+        session.setAnnouncedEventCount(shardId, cursor.countEvents());
+        FrameWriter output = session.getOutput();
+        StreamPositionsEncoder positions = output.beginFrame(context.getCodecs().streamPositions);
+        positions.cursorsCount(1).next().shard((short) shardId).putCursor(cursor.get(0), cursor.get(1), cursor.get(2));
+        output.endFrame(positions);
     }
 
     void onLiveEvent(LiveEventDecoder item, BatchReader reader) {
         int origin = item.origin();
         long position = item.position();
-        decodeEvent(reader);
+        dispatchEvent(origin, position, reader, null);
         if (origin == site && event.getType() == EventType.FILL) {
             context.getFillTimer().onLocalFill(event.getAccountId(), event.getRequestId(), position);
         }
-        dispatchEvent(origin, position, null);
         progress.getCursor().set(origin, position);
     }
 
-    void onReplayPage(ReplayPageDecoder page, BatchReader reader) {
-        List<ReportStream> group = replays.takeGroup(page.replayId());
-        Cursor next = Cursor.of(page::next);
-        Reason failure = Reason.get(page.reason());
-        boolean live = page.live() != 0;
-        ReplayPageDecoder.EventsDecoder events = page.events();
-        MessageBounds.checkRowLength(events.actingBlockLength(), ReplayPageDecoder.EventsDecoder.sbeBlockLength());
-        Set<ReportStream> recipients = events.count() == 0 ? Set.of() : new HashSet<>(group);
-        for (ReplayPageDecoder.EventsDecoder item : events) {
-            decodeEvent(reader);
-            dispatchEvent(item.origin(), item.position(), recipients);
-        }
-        for (ReportStream stream : group) {
-            if (failure == Reason.NONE && !isLateStart(stream)) {
-                completePage(stream, next, live);
-            } else if (failure == Reason.HISTORY_EXPIRED && !stream.delivered.covers(next)) {
-                stream.session.logOut(
-                        failure, "the reports after the cursor of shard " + shardId + " have been archived");
-            } else {
-                replays.addStream(stream);
-            }
-        }
+    /** Delivers the event that is the next field of {@code reader}. */
+    void onReplayedEvent(int origin, long position, BatchReader reader, Set<Session> recipients) {
+        dispatchEvent(origin, position, reader, recipients);
     }
 
     /** Records the highest id that the leader has of the account. */
     void recordRequestId(int accountId, long requestId) {
-        for (Session session : getAccountSessions(accountId)) {
-            session.getStream(shardId).recordHighestRequestId(requestId);
+        for (Session session = findFirstSession(accountId); session != null; session = session.nextSubscriber) {
+            session.recordHighestRequestId(shardId, requestId);
         }
     }
 
-    void onLogClosed(ReportStream stream, int origin, long lastPosition) {
-        long position = stream.delivered.get(origin);
-        stream.delivered.set(origin, progress.clampToCutoff(origin, position));
-        if (confirmations.removeLostFills(stream, origin, progress) || stream.delivered.get(origin) != position) {
-            stream.session.sendLogClosed(shardId, origin, lastPosition);
+    void onLogClosed(Session session, int origin, long lastPosition) {
+        long position = session.getDeliveredPosition(shardId, origin);
+        long survivingPosition = progress.clampToCutoff(origin, position);
+        session.setDeliveredPosition(shardId, origin, survivingPosition);
+        if (confirmations.removeLostFills(session, origin, progress) || survivingPosition != position) {
+            session.sendLogClosed(shardId, origin, lastPosition);
         }
     }
 
-    private Session[] getAccountSessions(int accountId) {
-        MessageBounds.checkField("accountId", accountId, 0, EngineSettings.MAX_ID);
-        return subscribers.getSessions(accountId);
+    private @Nullable Session findFirstSession(int accountId) {
+        return subscribers.findFirstSession(MessageBounds.checkField("accountId", accountId, 0, EngineSettings.MAX_ID));
     }
 
-    /** Returns whether the leader has named the present too late. The stream then asks again, for its start timestamp. */
-    private static boolean isLateStart(ReportStream stream) {
-        return stream.state == ReportStream.State.STARTING
-                && !stream.startsAtTimestamp
-                && !stream.session.mayStartAtPresent();
-    }
-
-    private void completePage(ReportStream stream, Cursor next, boolean live) {
-        stream.delivered.advanceTo(next);
-        if (stream.state == ReportStream.State.STARTING) {
-            sendPosition(stream);
-            stream.state = ReportStream.State.REPLAYING;
-        }
-        if (live) {
-            stream.state = ReportStream.State.LIVE;
-            stream.hasHighestRequestId = true;
-            stream.replayDeadlineNanos = Loop.NO_DEADLINE;
-        } else {
-            stream.replayDeadlineNanos =
-                    Math.min(stream.replayDeadlineNanos, context.getNowNanos() + REPLAY_GRACE_NANOS);
-            replays.addStream(stream);
-        }
-    }
-
-    private void decodeEvent(BatchReader reader) {
+    /** @param replayGroup the sessions that a replayed event is for, or null for a live event */
+    private void dispatchEvent(int origin, long position, BatchReader reader, @Nullable Set<Session> replayGroup) {
+        MessageBounds.checkField("origin", origin, 0, Protocol.MAX_SITE_COUNT - 1);
+        UnsafeBuffer eventBytes = context.getCodecs().eventBytes;
         reader.wrapNextBytes(eventBytes);
         if (!EventCodec.decode(eventBytes, 0, eventBytes.capacity(), event)) {
             throw new MalformedFrameException("malformed event of " + eventBytes.capacity() + " bytes");
         }
-    }
-
-    /** @param replayGroup the streams that a replayed event is for, or null for a live event */
-    private void dispatchEvent(int origin, long position, @Nullable Set<ReportStream> replayGroup) {
         if (event.getAccountId() == Event.NO_ID) {
             return;
         }
-        for (Session session : getAccountSessions(event.getAccountId())) {
-            session.getStream(shardId).recordEventRequestId(event.getRequestId());
+        Session firstSession = findFirstSession(event.getAccountId());
+        int dealerId = event.getPostingAccountId();
+        Session firstDealerSession = dealerId == Event.NO_ID ? null : subscribers.findFirstSession(dealerId);
+        for (Session session = firstSession; session != null; session = session.nextSubscriber) {
+            session.recordEventRequestId(shardId, event.getRequestId());
+            dispatchToSession(session, origin, position, replayGroup);
         }
-        dispatchToAccount(event.getAccountId(), origin, position, replayGroup);
-        if (event.getPostingAccountId() != Event.NO_ID) {
-            dispatchToAccount(event.getPostingAccountId(), origin, position, replayGroup);
-        }
-        dispatchToAccount(ReportWriter.ALL_ACCOUNTS, origin, position, replayGroup);
+        dispatchToSessions(firstDealerSession, origin, position, replayGroup);
+        dispatchToSessions(subscribers.findFirstSession(ReportWriter.ALL_ACCOUNTS), origin, position, replayGroup);
     }
 
-    private void dispatchToAccount(int accountId, int origin, long position, @Nullable Set<ReportStream> replayGroup) {
-        for (Session session : subscribers.getSessions(accountId)) {
-            ReportStream stream = session.getStream(shardId);
-            boolean recipient =
-                    replayGroup == null ? stream.state == ReportStream.State.LIVE : replayGroup.contains(stream);
-            if (!recipient || position <= stream.delivered.get(origin)) {
-                continue;
-            }
-            if (replayGroup == null && !session.acceptsReports()) {
-                context.getCounter("gateway_stream_pauses").increment();
-                pauseStream(stream);
-                continue;
-            }
-            stream.delivered.set(origin, position);
-            boolean fill = event.getType() == EventType.FILL;
-            FrameWriter output = selectOutput(session, origin, fill);
-            reportWriter.writeReports(output, session.getReportAccountId(), origin, position, event);
-            ReportWriter.writeCancelEnded(output, session.getReportAccountId(), event);
-            if (fill && origin == site) {
-                confirmations.addLocalFill(stream, position);
-            }
+    private void dispatchToSessions(
+            @Nullable Session firstSession, int origin, long position, @Nullable Set<Session> replayGroup) {
+        for (Session session = firstSession; session != null; session = session.nextSubscriber) {
+            dispatchToSession(session, origin, position, replayGroup);
+        }
+    }
+
+    private void dispatchToSession(Session session, int origin, long position, @Nullable Set<Session> replayGroup) {
+        boolean recipient = replayGroup == null ? session.isStreamLive(shardId) : replayGroup.contains(session);
+        if (!recipient || position <= session.getDeliveredPosition(shardId, origin)) {
+            return;
+        }
+        if (replayGroup == null && !session.acceptsReports()) {
+            context.getCounter("gateway_stream_pauses").increment();
+            pauseStream(session);
+            return;
+        }
+        session.setDeliveredPosition(shardId, origin, position);
+        boolean fill = event.getType() == EventType.FILL;
+        FrameWriter output = selectOutput(session, origin, fill);
+        reportWriter.writeReports(output, session.getReportAccountId(), origin, position, event);
+        ReportWriter.writeCancelEnded(output, session.getReportAccountId(), event);
+        if (fill && origin == site) {
+            confirmations.addLocalFill(session, position);
         }
     }
 
@@ -231,14 +192,5 @@ final class ReportDispatcher {
             return session.getDeferredOutput();
         }
         return session.getReportAccountId() == event.getAccountId() ? session.getOutput() : session.getPacedOutput();
-    }
-
-    private void sendPosition(ReportStream stream) {
-        Cursor cursor = stream.delivered;
-        stream.announcedEventCount = cursor.countEvents();
-        FrameWriter output = stream.session.getOutput();
-        StreamPositionsEncoder positions = output.beginFrame(positionsEncoder);
-        positions.cursorsCount(1).next().shard((short) shardId).putCursor(cursor.get(0), cursor.get(1), cursor.get(2));
-        output.endFrame(positions);
     }
 }

@@ -250,6 +250,11 @@ final class RequestHandler {
      */
     private boolean shedRequest(
             Session session, long requestId, boolean checksEarlierCopy, int shardId, boolean isPost) {
+        if (shardId != UNKNOWN_SHARD && session.isSubscribed()) {
+            session.prefetchStream(shardId);
+            context.keepLoadedValue(
+                    channels.get(shardId).getProgress().getCursor().get(0));
+        }
         boolean backlogged = !isPost && session.isInputBacklogged();
         if (shardId == UNKNOWN_SHARD
                 || (!backlogged && channels.get(shardId).admitsRequest(session.getUsage(), isPost))) {
@@ -363,7 +368,7 @@ final class RequestHandler {
         if (!session.hasShard(shardId)) {
             return SHARD_NOT_SELECTED;
         }
-        if (command.arrivalNanos >= session.getStream(shardId).replayDeadlineNanos) {
+        if (session.isReplayOverdue(shardId, command.arrivalNanos)) {
             return REPLAY_PENDING;
         }
         Account account = session.getAccount();

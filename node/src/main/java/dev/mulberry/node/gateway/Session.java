@@ -15,7 +15,6 @@ import dev.mulberry.protocol.NodeReadyEncoder;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.UnreachableSitesEncoder;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -26,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * The state of one client connection. Output accumulates and is written at most once per poll. Closing takes
  * effect at the end of the poll, so any code may close a session while it iterates over sessions.
  */
-final class Session {
+final class Session extends ReportStreams {
 
     /** A session with less unsent output is never paused, and its output does not count against the memory limits. */
     private static final int MIN_PAUSE_THRESHOLD_BYTES = 4096;
@@ -51,8 +50,13 @@ final class Session {
 
     private record Cutoff(int shardId, int origin, long lastPosition) {}
 
-    private final Set<Cutoff> sentCutoffs = new HashSet<>();
-    private final SessionMassCancels massCancels = new SessionMassCancels();
+    /** The account's next session in the {@link SubscriberTable}, which alone changes it. */
+    @Nullable
+    Session nextSubscriber;
+
+    // Both are allocated at their first use, so that the objects of an order lie together.
+    private @Nullable Set<Cutoff> sentCutoffs;
+    private @Nullable SessionMassCancels massCancels;
     private final GatewayContext context;
     private final ClientConnection connection;
 
@@ -82,8 +86,7 @@ final class Session {
     private long inputBacklogSinceNanos = Loop.NO_DEADLINE;
     private @Nullable Account account;
     private @Nullable RateLimiter rateLimiter;
-    private ReportStream[] streams = new ReportStream[0];
-    private long shardMask = -1;
+
     private boolean readinessSent;
     private int sentUnreachableSiteMask = -1;
     private int reportAccountId;
@@ -98,6 +101,22 @@ final class Session {
         this.connection = connection;
 
         lastReceiveNanos = context.getNowNanos();
+    }
+
+    /** Loads what a request and its answer will touch; see {@link GatewayContext#keepLoadedValue}. */
+    void prefetchState() {
+        context.keepLoadedValue(lastWriteNanos
+                + writtenBytes
+                + pendingCommandCount
+                + usage.usedUnits[0]
+                + (account == null ? 0 : account.id())
+                + (context.getSubscribers().findFirstSession(reportAccountId) == null ? 0 : 1));
+    }
+
+    /** Loads the row of a subscribed session's stream, which may span two cache lines. */
+    void prefetchStream(int shardId) {
+        context.keepLoadedValue(
+                getDeliveredPosition(shardId, 0) + getDeliveredPosition(shardId, Protocol.MAX_SITE_COUNT - 1));
     }
 
     boolean isAuthenticated() {
@@ -196,11 +215,10 @@ final class Session {
     }
 
     /** @param newReportAccountId the session's own account, or {@link ReportWriter#ALL_ACCOUNTS} for a drop copy */
-    void createStreams(int shardCount, int newReportAccountId, int newDisconnectTimeoutMillis) {
+    void subscribe(int shardCount, int newReportAccountId, int newDisconnectTimeoutMillis) {
         reportAccountId = newReportAccountId;
         disconnectTimeoutMillis = newDisconnectTimeoutMillis;
-        streams = new ReportStream[shardCount];
-        Arrays.setAll(streams, _ -> new ReportStream(this));
+        createStreams(shardCount);
     }
 
     /** @param timestamp when the client first subscribed, or {@link Protocol#NO_TIMESTAMP} for now */
@@ -226,14 +244,6 @@ final class Session {
         return context.getNowNanos() < presentStartDeadlineNanos;
     }
 
-    void selectShards(long newShardMask) {
-        shardMask = newShardMask;
-    }
-
-    boolean hasShard(int shardId) {
-        return Protocol.hasShard(shardMask, shardId);
-    }
-
     /** Tells a standby connection, once, that its session may move here. */
     void sendReadiness() {
         if (!readinessSent && !closed && isAuthenticated() && !readsAllAccounts() && !isSubscribed()) {
@@ -254,18 +264,6 @@ final class Session {
         }
     }
 
-    boolean isSubscribed() {
-        return streams.length > 0;
-    }
-
-    ReportStream getStream(int shardId) {
-        return streams[shardId];
-    }
-
-    boolean isStreamStarting(int shardId) {
-        return isSubscribed() && hasShard(shardId) && streams[shardId].state == ReportStream.State.STARTING;
-    }
-
     int getReportAccountId() {
         return reportAccountId;
     }
@@ -275,7 +273,17 @@ final class Session {
     }
 
     SessionMassCancels getMassCancels() {
+        if (massCancels == null) {
+            massCancels = new SessionMassCancels();
+        }
         return massCancels;
+    }
+
+    /** See {@link SessionMassCancels#findCoveringId}. */
+    long findCoveringMassCancelId(long requestId, int instrumentId) {
+        return massCancels == null
+                ? SessionMassCancels.NOT_COVERED
+                : massCancels.findCoveringId(requestId, instrumentId);
     }
 
     int getPendingCommandCount() {
@@ -323,6 +331,9 @@ final class Session {
 
     /** Sends the cut-off of a closed log, once per connection. */
     void sendLogClosed(int shardId, int origin, long lastPosition) {
+        if (sentCutoffs == null) {
+            sentCutoffs = new HashSet<>();
+        }
         if (sentCutoffs.add(new Cutoff(shardId, origin, lastPosition))) {
             FrameWriter writer = getOutput();
             writer.endFrame(writer.beginFrame(new LogClosedEncoder())

@@ -64,6 +64,8 @@ final class SessionInput implements ClientConnectionListener, FrameReader.Handle
 
     @Override
     public void onBytesReceived(DirectBuffer buffer, int offset, int length) {
+        context.keepLoadedValue(frameReader.getBufferBytes() + (connection.hasUnreadInput() ? 1 : 0));
+        session.prefetchState();
         if (session.isClosed()) {
             return;
         }

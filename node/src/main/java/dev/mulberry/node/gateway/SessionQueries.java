@@ -198,7 +198,7 @@ final class SessionQueries implements CommandQueue.DuplicateListener {
                 Confirmations confirmations =
                         channels.get(query.shardId).getReports().getConfirmations();
                 int origin = MessageBounds.checkField("origin", report.origin(), 0, Protocol.MAX_SITE_COUNT - 1);
-                confirmations.addUnorderedFills(session.getStream(query.shardId), origin, report.position());
+                confirmations.addUnorderedFills(session, origin, report.position());
             }
         }
     }

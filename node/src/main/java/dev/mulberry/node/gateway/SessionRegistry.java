@@ -43,6 +43,8 @@ final class SessionRegistry {
 
     private static final int SWEEP_SLICE_SIZE = 256;
 
+    private static final int SESSIONS_PER_SWEEP_JOB = 32;
+
     /** A draining node sends its clients away gradually, so that the other nodes see no burst of reconnections. */
     private static final int MAX_DRAINED_PER_SLICE = 32;
 
@@ -56,6 +58,7 @@ final class SessionRegistry {
     private final BookSubscriptions books;
     private final HeartbeatResponder heartbeats;
     private long nextSweepNanos;
+    private boolean isSweeping;
     private long subscriptionCount;
 
     SessionRegistry(
@@ -123,7 +126,7 @@ final class SessionRegistry {
                     "dropCopy is for operators and viewers, and cancelOnDisconnectMillis for others");
         } else if (disconnectTimeoutMillis < 0) {
             session.logOut(Reason.INVALID_ARGUMENT, "cancelOnDisconnectMillis must not be negative");
-        } else if (context.getSubscribers().getSessions(accountId).length >= MAX_SUBSCRIBERS_PER_ACCOUNT) {
+        } else if (context.getSubscribers().countSessions(accountId) >= MAX_SUBSCRIBERS_PER_ACCOUNT) {
             session.logOut(
                     Reason.OVERLOADED, "the account already has " + MAX_SUBSCRIBERS_PER_ACCOUNT + " sessions here");
         } else {
@@ -139,28 +142,12 @@ final class SessionRegistry {
         }
     }
 
-    /** Checks the timers of a slice of the sessions, and returns when the next slice is due. */
+    /** Starts to check the timers of a slice of the sessions, and returns when the next slice is due. */
     long sweepSessions(long nowNanos) {
         if (nowNanos >= nextSweepNanos) {
-            boolean nodeReady = isNodeReady();
-            int unreachableSiteMask = findUnreachableSites();
-            int drainBudget = context.getNode().isDraining() ? MAX_DRAINED_PER_SLICE : 0;
-            for (int remainingCount = Math.min(sweepOrder.size(), SWEEP_SLICE_SIZE);
-                    remainingCount > 0;
-                    remainingCount--) {
-                Session session = sweepOrder.remove();
-                if (drainBudget > 0 && session.isAuthenticated() && !session.readsAllAccounts()) {
-                    drainBudget--;
-                    session.logOut(Reason.SHUTTING_DOWN, DRAINING_DETAIL);
-                }
-                if (nodeReady) {
-                    session.sendReadiness();
-                }
-                if (!session.isClosed()) {
-                    session.sendUnreachableSites(unreachableSiteMask);
-                    checkSession(session, nowNanos);
-                    sweepOrder.add(session);
-                }
+            if (!isSweeping && !sweepOrder.isEmpty()) {
+                isSweeping = true;
+                new SweepSlice().addJob();
             }
             nextSweepNanos = nowNanos + SWEEP_PERIOD_NANOS / (1 + sweepOrder.size() / SWEEP_SLICE_SIZE);
         }
@@ -234,15 +221,15 @@ final class SessionRegistry {
             unconfirmedByShard[entry.shard()].set(entry.origin(), entry.position());
         }
         session.setStartTimestamp(request.startTimestamp());
-        session.createStreams(channels.size(), accountId, request.cancelOnDisconnectMillis());
+        session.subscribe(channels.size(), accountId, request.cancelOnDisconnectMillis());
         context.addSubscribedSession(session);
         context.spendRows((long) WorkBudget.ROWS_PER_STEP * channels.size());
         if (!cursorsByShard.isEmpty()) {
             context.getCounter("gateway_sessions_resumed").increment();
         }
         cursorsByShard.forEach((shardId, cursor) -> {
-            session.getStream(shardId).delivered.advanceTo(cursor);
-            session.getStream(shardId).state = ReportStream.State.REPLAYING;
+            session.advanceDeliveredCursor(shardId, cursor);
+            session.setStreamReplaying(shardId);
         });
         for (int shardId = 0; shardId < channels.size(); shardId++) {
             channels.get(shardId).addSession(session, unconfirmedByShard[shardId]);
@@ -268,8 +255,9 @@ final class SessionRegistry {
         session.closeIfOverflowing();
         if (nowNanos >= session.getPositionsDeadlineNanos()) {
             session.setPositionsDeadlineNanos(nowNanos + POSITIONS_INTERVAL_NANOS);
+            context.getBackgroundScheduler().spendRows(channels.size());
             for (int shardId = 0; shardId < channels.size(); shardId++) {
-                channels.get(shardId).getReports().sendPositionIfAdvanced(session.getStream(shardId));
+                channels.get(shardId).getReports().sendPositionIfAdvanced(session);
             }
         }
     }
@@ -284,6 +272,47 @@ final class SessionRegistry {
         if (session.isSubscribed()) {
             context.removeSubscribedSession(session);
             channels.forEach(channel -> channel.removeSession(session));
+        }
+    }
+
+    /** The next sessions in the order of the sweep. */
+    private final class SweepSlice {
+        private final boolean nodeReady = isNodeReady();
+        private final int unreachableSiteMask = findUnreachableSites();
+        private int drainBudget = context.getNode().isDraining() ? MAX_DRAINED_PER_SLICE : 0;
+        private int remainingCount = Math.min(sweepOrder.size(), SWEEP_SLICE_SIZE);
+
+        void addJob() {
+            context.getBackgroundScheduler().addJob(GatewayContext.LOOP_OWNER_ID, this::runJob);
+        }
+
+        private void runJob() {
+            long nowNanos = context.getNowNanos();
+            int count = Math.min(remainingCount, SESSIONS_PER_SWEEP_JOB);
+            remainingCount -= count;
+            context.getBackgroundScheduler().spendRows((long) WorkBudget.ROWS_PER_STEP * count);
+            for (; count > 0; count--) {
+                sweepSession(sweepOrder.remove(), nowNanos);
+            }
+            isSweeping = remainingCount > 0;
+            if (isSweeping) {
+                addJob();
+            }
+        }
+
+        private void sweepSession(Session session, long nowNanos) {
+            if (drainBudget > 0 && session.isAuthenticated() && !session.readsAllAccounts()) {
+                drainBudget--;
+                session.logOut(Reason.SHUTTING_DOWN, DRAINING_DETAIL);
+            }
+            if (nodeReady) {
+                session.sendReadiness();
+            }
+            if (!session.isClosed()) {
+                session.sendUnreachableSites(unreachableSiteMask);
+                checkSession(session, nowNanos);
+                sweepOrder.add(session);
+            }
         }
     }
 }

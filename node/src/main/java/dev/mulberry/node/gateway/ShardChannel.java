@@ -11,6 +11,7 @@ import dev.mulberry.node.feed.codec.CommandRefusedDecoder;
 import dev.mulberry.node.feed.codec.FeedBatchDecoder;
 import dev.mulberry.node.feed.codec.HighestRequestIdDecoder;
 import dev.mulberry.node.feed.codec.LiveEventDecoder;
+import dev.mulberry.node.feed.codec.MessageHeaderEncoder;
 import dev.mulberry.node.feed.codec.PresenceEncoder;
 import dev.mulberry.node.feed.codec.RemoveAccountEncoder;
 import dev.mulberry.node.feed.codec.ReplayPageDecoder;
@@ -25,6 +26,9 @@ import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A gateway loop's subscription to the leader of one shard.
@@ -34,6 +38,10 @@ import java.util.function.BooleanSupplier;
  * needs no retransmission, because the next batch in either direction exposes a gap, and probes make sure there is one.
  */
 final class ShardChannel {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardChannel.class);
+
+    private static final int EMPTY_BATCH_BYTES = MessageHeaderEncoder.ENCODED_LENGTH + RequestBatchEncoder.BLOCK_LENGTH;
+
     /** The interval of probes and retries while anything waits for the leader. */
     static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -43,18 +51,21 @@ final class ShardChannel {
     /** A leader that has been silent for longer may have a successor, which has logged more. */
     private static final long MAX_FEED_AGE_NANOS = 2 * FeedService.KEEPALIVE_INTERVAL_NANOS;
 
-    private final BatchWriter batch = new BatchWriter();
-    private final RequestBatchEncoder batchEncoder = new RequestBatchEncoder();
-    private final LiveEventDecoder eventDecoder = new LiveEventDecoder();
-    private final CommandRefusedDecoder refusedDecoder = new CommandRefusedDecoder();
-    private final HighestRequestIdDecoder highestIdDecoder = new HighestRequestIdDecoder();
     private final ShardProgress progress;
     private final GatewayContext context;
     private final int shardId;
     private final CommandQueue commands;
     private final CommandQueue.DuplicateListener duplicateListener;
     private final ReportDispatcher reports;
-    private final HeldRefusals heldRefusals;
+    private final ReplayPageHandler replayPages;
+
+    /** Null unless a refusal is held. */
+    private @Nullable HeldRefusals heldRefusals;
+
+    /** The next batch, if it has items from outside a poll or the transport has refused it. */
+    private @Nullable BatchWriter pendingBatch;
+
+    private boolean isReplayJobQueued;
     private int leaderNodeId = NodeId.NONE;
     private long term = -1;
     private long subscriptionId;
@@ -73,9 +84,8 @@ final class ShardChannel {
         progress = new ShardProgress(shardId);
         commands = new CommandQueue(context, shardId, progress);
         reports = new ReportDispatcher(context, shardId, progress);
-        heldRefusals = new HeldRefusals(context, shardId);
+        replayPages = new ReplayPageHandler(context, shardId, reports, this::onMalformedMessage);
         subscriptionId = context.generateFirstId();
-        clearBatch();
     }
 
     ShardProgress getProgress() {
@@ -116,14 +126,16 @@ final class ShardChannel {
         if (!checksEarlierCopy) {
             context.rejectRequest(session, requestId, rejection);
         } else if (!session.isSubscribed()
-                || !session.getStream(shardId).hasHighestRequestId
+                || !session.hasHighestRequestId(shardId)
                 || session.getLastReceiveNanos() - lastReceiveNanos > MAX_FEED_AGE_NANOS) {
             context.rejectRequest(session, requestId, rejection, EarlierCopy.UNKNOWN);
         } else if (rejection.getReason() == Reason.OVERLOADED) {
             // Holding these turns many refusals of a saturated gateway into unknown outcomes.
-            context.rejectRequest(
-                    session, requestId, rejection, session.getStream(shardId).checkEarlierCopy(requestId));
-        } else if (session.getStream(shardId).checkEarlierCopy(requestId) == EarlierCopy.NONE) {
+            context.rejectRequest(session, requestId, rejection, session.checkEarlierCopy(shardId, requestId));
+        } else if (session.checkEarlierCopy(shardId, requestId) == EarlierCopy.NONE) {
+            if (heldRefusals == null) {
+                heldRefusals = new HeldRefusals(context, shardId);
+            }
             heldRefusals.addRefusal(
                     session, requestId, rejection, sentSequence + 1, context.getNowNanos() + MAX_FEED_AGE_NANOS);
             context.requestChannelPoll(shardId);
@@ -145,7 +157,7 @@ final class ShardChannel {
 
     void addSession(Session session, Cursor unconfirmed) {
         if (session.hasShard(shardId)) {
-            reports.addStream(session.getStream(shardId), unconfirmed);
+            reports.addStream(session, unconfirmed);
         }
         writePresence(session);
         context.requestChannelPoll(shardId);
@@ -153,10 +165,11 @@ final class ShardChannel {
 
     /** Ends the stream of a session that the {@link SubscriberTable} no longer lists. */
     void removeSession(Session session) {
-        reports.getConfirmations().onSessionClosed(session.getStream(shardId));
+        reports.getConfirmations().onSessionClosed(session);
         writePresence(session);
         int accountId = session.getReportAccountId();
-        if (isEstablished() && context.getSubscribers().getSessions(accountId).length == 0) {
+        if (isEstablished() && context.getSubscribers().findFirstSession(accountId) == null) {
+            BatchWriter batch = getPendingBatch();
             batch.endMessage(batch.beginMessage(new RemoveAccountEncoder()).accountId(accountId));
         }
         context.requestChannelPoll(shardId);
@@ -198,7 +211,7 @@ final class ShardChannel {
         if (++receivedSequence == 1) {
             context.getSubscribedSessions().forEach(this::writePresence);
         }
-        boolean hasResumed = reports.getReplays().isIdle();
+        boolean hasResumed = !context.isShardReplaying(shardId);
         while (reader.nextMessage()) {
             hasResumed |= reader.getTemplateId() == ReplayPageDecoder.TEMPLATE_ID;
             readItem(reader);
@@ -212,10 +225,23 @@ final class ShardChannel {
         lastReceiveNanos = nowNanos;
         reports.getConfirmations().advancePosition(header.confirmedPosition(), progress.getCursor(), nowNanos);
         context.getRouter().recordAnswer(shardId, nowNanos);
-        heldRefusals.onBatchAnswered(header.receivedSequence());
+        if (heldRefusals != null) {
+            heldRefusals.onBatchAnswered(header.receivedSequence());
+        }
         commands.onBatchEnd(header.appliedCommandNumber(), nowNanos);
         answerDeadlineNanos = Loop.NO_DEADLINE;
-        context.requestChannelPoll(shardId);
+        if (probeRequested
+                || pendingBatch != null
+                || heldRefusals != null
+                || commands.hasUnsentCommands()
+                || context.isShardReplaying(shardId)) {
+            context.requestChannelPoll(shardId);
+        }
+    }
+
+    void onMalformedMessage(MalformedFrameException failure) {
+        LOGGER.warn("Malformed message from the leader of shard {}", shardId, failure);
+        resubscribe();
     }
 
     /** @param partialReachability tells whether the loop reaches leaders on some nodes of its site, but not on all */
@@ -224,31 +250,34 @@ final class ShardChannel {
         if (nowNanos >= answerDeadlineNanos) {
             resubscribe();
         }
-        heldRefusals.expireRefusals(nowNanos);
-        probeRequested |= heldRefusals.awaitsUnsentBatch(sentSequence);
+        if (heldRefusals != null) {
+            heldRefusals.expireRefusals(nowNanos);
+            probeRequested |= heldRefusals.awaitsUnsentBatch(sentSequence);
+            heldRefusals = heldRefusals.isEmpty() ? null : heldRefusals;
+        }
         if (commands.isExpiryDue(nowNanos)) {
             commands.expireCommands(
                     nowNanos, /* partlyCutOff= */ !isEstablished() && partialReachability.getAsBoolean());
         }
+        boolean replaying = context.isShardReplaying(shardId);
+        if (replaying && isEstablished()) {
+            // Ahead of the commands, so that a session's own new order does not make its replay read history.
+            scheduleReplayRequests(nowNanos);
+        }
+        BatchWriter batch = pendingBatch != null ? pendingBatch : beginBatch(context.getSharedBatch());
         if (isEstablished()) {
-            if (context.getSubscribedSessions().size() <= ElectionGate.MAX_UNGATED_SESSION_COUNT
-                    || context.getElectionGate().mayReplay(shardId, nowNanos)) {
-                reports.getReplays().writeRequests(batch);
-            }
             commands.writeCommands(batch);
         }
-        boolean waiting = hasItems()
-                || !commands.isEmpty()
-                || !heldRefusals.isEmpty()
-                || !reports.getReplays().isIdle();
+        boolean hasItems = batch.getLength() > EMPTY_BATCH_BYTES;
+        boolean waiting = hasItems || replaying || heldRefusals != null || !commands.isEmpty();
         long intervalNanos = waiting ? PROBE_INTERVAL_NANOS : FeedService.KEEPALIVE_INTERVAL_NANOS;
         // All channels share one grid of deadlines, so that their probes share a write per peer. A recent
         // command is about to be answered, and needs no probe.
         long intervalStartNanos = nowNanos - nowNanos % intervalNanos;
-        if (hasItems()
+        if (hasItems
                 || (probeRequested && isEstablished())
                 || lastSendNanos < intervalStartNanos - (waiting ? intervalNanos / 2 : 0)) {
-            sendBatch(nowNanos);
+            sendBatch(batch, nowNanos);
         }
         return intervalStartNanos + intervalNanos;
     }
@@ -258,12 +287,14 @@ final class ShardChannel {
         if (isEstablished()) {
             context.getCounter("gateway_resubscriptions").increment();
 
-            heldRefusals.expireRefusals(Long.MAX_VALUE);
+            if (heldRefusals != null) {
+                heldRefusals.expireRefusals(Long.MAX_VALUE);
+            }
             commands.requeueInFlight();
             reports.getReplays().clear();
             context.getSubscribedSessions().forEach(session -> {
-                session.getStream(shardId).hasHighestRequestId = false;
-                reports.pauseStream(session.getStream(shardId));
+                session.invalidateHighestRequestId(shardId);
+                reports.pauseStream(session);
             });
             lastSendNanos = Long.MIN_VALUE;
         }
@@ -272,22 +303,41 @@ final class ShardChannel {
         receivedSequence = 0;
         answerDeadlineNanos = Loop.NO_DEADLINE;
         context.requestChannelPoll(shardId);
-        clearBatch();
+        isBatchRetained = false;
+        pendingBatch = null;
+    }
+
+    private void scheduleReplayRequests(long nowNanos) {
+        if (!isReplayJobQueued
+                && reports.getReplays().canRequestPage()
+                && (context.getSubscribedSessions().size() <= ElectionGate.MAX_UNGATED_SESSION_COUNT
+                        || context.getElectionGate().mayReplay(shardId, nowNanos))) {
+            isReplayJobQueued = true;
+            context.getBackgroundScheduler().runOrAddJob(GatewayContext.LOOP_OWNER_ID, this::writeReplayRequests);
+        }
+    }
+
+    private void writeReplayRequests() {
+        isReplayJobQueued = false;
+        if (isEstablished()) {
+            reports.getReplays().writeRequests(this::getPendingBatch);
+        }
     }
 
     private void readItem(BatchReader reader) {
+        FeedCodecs codecs = context.getCodecs();
         switch (reader.getTemplateId()) {
-            case LiveEventDecoder.TEMPLATE_ID -> reports.onLiveEvent(reader.decode(eventDecoder), reader);
+            case LiveEventDecoder.TEMPLATE_ID -> reports.onLiveEvent(reader.decode(codecs.liveEvent), reader);
             case ReplayPageDecoder.TEMPLATE_ID -> {
-                reports.onReplayPage(reader.decode(new ReplayPageDecoder()), reader);
+                replayPages.onReplayPage(reader);
                 commands.requestHeldScan();
             }
             case CommandRefusedDecoder.TEMPLATE_ID ->
                 commands.onRefused(
-                        reader.decode(refusedDecoder).commandNumber(),
-                        Reason.get(refusedDecoder.reason()),
-                        refusedDecoder.accountAtLimit() != 0,
-                        refusedDecoder.idMayBeEvicted() != 0);
+                        reader.decode(codecs.commandRefused).commandNumber(),
+                        Reason.get(codecs.commandRefused.reason()),
+                        codecs.commandRefused.accountAtLimit() != 0,
+                        codecs.commandRefused.idMayBeEvicted() != 0);
             case CommandDuplicateDecoder.TEMPLATE_ID -> {
                 CommandDuplicateDecoder duplicate = reader.decode(new CommandDuplicateDecoder());
                 commands.onDuplicate(duplicate.commandNumber(), duplicate.firstPosition(), duplicateListener);
@@ -297,7 +347,8 @@ final class ShardChannel {
                 commands.onCancelDeferred(deferred.commandNumber(), deferred.targetRequestId());
             }
             case HighestRequestIdDecoder.TEMPLATE_ID ->
-                reports.recordRequestId(reader.decode(highestIdDecoder).accountId(), highestIdDecoder.requestId());
+                reports.recordRequestId(
+                        reader.decode(codecs.highestRequestId).accountId(), codecs.highestRequestId.requestId());
             case ClosedLogDecoder.TEMPLATE_ID -> onLogClosed(reader.decode(new ClosedLogDecoder()));
             default -> throw new MalformedFrameException("unknown feed item " + reader.getTemplateId());
         }
@@ -308,7 +359,7 @@ final class ShardChannel {
         commands.requestHeldScan();
         if (progress.addClosedLog(closedLog.origin(), closedLog.lastPosition())) {
             for (Session session : context.getSubscribedSessions()) {
-                reports.onLogClosed(session.getStream(shardId), closedLog.origin(), closedLog.lastPosition());
+                reports.onLogClosed(session, closedLog.origin(), closedLog.lastPosition());
             }
         }
     }
@@ -316,6 +367,7 @@ final class ShardChannel {
     private void writePresence(Session session) {
         if (isEstablished() && session.getDisconnectTimeoutMillis() > 0) {
             int accountId = session.getReportAccountId();
+            BatchWriter batch = getPendingBatch();
             batch.endMessage(batch.beginMessage(new PresenceEncoder())
                     .accountId(accountId)
                     .timeoutMillis(context.getSubscribers().getDisconnectTimeoutMillis(accountId)));
@@ -323,7 +375,7 @@ final class ShardChannel {
     }
 
     /** A batch that the transport refuses stays, and is sent again with later items. */
-    private void sendBatch(long nowNanos) {
+    private void sendBatch(BatchWriter batch, long nowNanos) {
         lastSendNanos = nowNanos;
         probeRequested = false;
         if (!isEstablished()) {
@@ -333,6 +385,8 @@ final class ShardChannel {
             return;
         }
         answerDeadlineNanos = Math.min(answerDeadlineNanos, nowNanos + ANSWER_TIMEOUT_NANOS);
+        RequestBatchEncoder batchEncoder =
+                context.getCodecs().requestBatch.wrap(batch.getBuffer(), MessageHeaderEncoder.ENCODED_LENGTH);
         batchEncoder.subscriptionId(subscriptionId).sequence(sentSequence + 1).term(term);
         // A retained batch has commands that were written before the gateway had any later outcome.
         if (!isBatchRetained) {
@@ -342,16 +396,24 @@ final class ShardChannel {
         if (!isBatchRetained) {
             sentSequence++;
             context.getPacer().recordBatch(nowNanos);
-            clearBatch();
+            pendingBatch = null;
+        } else if (pendingBatch == null) {
+            pendingBatch = batch;
+            context.replaceSharedBatch();
         }
     }
 
-    private boolean hasItems() {
-        return batch.getLength() > batchEncoder.limit();
+    /** Returns the batch for an item that is written outside a poll, and has the next poll send it. */
+    private BatchWriter getPendingBatch() {
+        if (pendingBatch == null) {
+            pendingBatch = beginBatch(new BatchWriter());
+        }
+        context.requestChannelPoll(shardId);
+        return pendingBatch;
     }
 
-    private void clearBatch() {
-        isBatchRetained = false;
-        batch.endMessage(batch.clear().beginMessage(batchEncoder));
+    private BatchWriter beginBatch(BatchWriter batch) {
+        batch.endMessage(batch.clear().beginMessage(context.getCodecs().requestBatch));
+        return batch;
     }
 }

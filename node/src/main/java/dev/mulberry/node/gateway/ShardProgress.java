@@ -4,9 +4,9 @@ import dev.mulberry.node.feed.Cursor;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a gateway knows this site to have committed in one shard. Every later leader has at least as much. */
@@ -22,7 +22,9 @@ final class ShardProgress {
     private record ClosedLog(int origin, long lastPosition) {}
 
     private final Cursor cursor = new Cursor();
-    private final List<ClosedLog> closedLogs = new ArrayList<>();
+    /** Usually the shared empty list, which is in the processor's cache. */
+    private List<ClosedLog> closedLogs = List.of();
+
     private final int shardId;
     private int unreachableSiteMask;
 
@@ -47,7 +49,11 @@ final class ShardProgress {
     /** Returns whether the log was not yet known to be closed. */
     boolean addClosedLog(int origin, long lastPosition) {
         ClosedLog closedLog = new ClosedLog(origin, lastPosition);
-        return !closedLogs.contains(closedLog) && closedLogs.add(closedLog);
+        if (closedLogs.contains(closedLog)) {
+            return false;
+        }
+        closedLogs = Stream.concat(closedLogs.stream(), Stream.of(closedLog)).toList();
+        return true;
     }
 
     /** Returns {@code position}, or the cut-off of its incarnation if the event there was lost with its site. */

@@ -34,7 +34,11 @@ final class ThrottledCommands {
     ThrottledCommands(GatewayContext context, int shardId) {
         pool = context.getCommandPool();
         shardBit = 1L << shardId;
-        windowSize = context.scaleSize(WINDOW_SIZE, 32);
+        windowSize = getWindowSize(context);
+    }
+
+    static int getWindowSize(GatewayContext context) {
+        return context.scaleSize(WINDOW_SIZE, 32);
     }
 
     int getSize() {
@@ -50,8 +54,7 @@ final class ThrottledCommands {
     /** Adds {@code command} to {@code released} if its account may send it, and otherwise keeps it. */
     void addCommand(PendingCommand command, ArrayDeque<PendingCommand> released) {
         AccountUsage account = command.getSession().getUsage();
-        if (account.windowCommandCount < windowSize && (account.throttledShardMask & shardBit) == 0) {
-            command.setInWindow(true);
+        if ((account.throttledShardMask & shardBit) == 0 && command.tryEnterWindow(windowSize)) {
             released.add(command);
         } else {
             account.throttledShardMask |= shardBit;

@@ -20,39 +20,39 @@ final class UnorderedFills {
     /** The interval between two reports of progress, for each stream that receives them. */
     private static final long PROGRESS_NANOS_PER_STREAM = TimeUnit.MILLISECONDS.toNanos(2);
 
-    private record Entry(ReportStream stream, long position, long sequence) {}
+    private record Entry(Session session, long position, long sequence) {}
 
-    private final Map<ReportStream, Entry> entriesByStream = new HashMap<>();
+    private final Map<Session, Entry> entriesBySession = new HashMap<>();
     private final TreeSet<Entry> entries =
             new TreeSet<>(Comparator.comparingLong(Entry::position).thenComparingLong(Entry::sequence));
-    private final ObjLongConsumer<ReportStream> confirmationSender;
+    private final ObjLongConsumer<Session> confirmationSender;
     private long nextSequence;
     private long reportedPosition;
     private long reportedNanos;
 
-    UnorderedFills(ObjLongConsumer<ReportStream> confirmationSender) {
+    UnorderedFills(ObjLongConsumer<Session> confirmationSender) {
         this.confirmationSender = confirmationSender;
     }
 
     boolean isEmpty() {
-        return entriesByStream.isEmpty();
+        return entriesBySession.isEmpty();
     }
 
     /** Returns the position of the stream's newest unconfirmed fill, or {@link LogPosition#START}. */
-    long getNewestPosition(ReportStream stream) {
-        Entry entry = entriesByStream.get(stream);
+    long getNewestPosition(Session session) {
+        Entry entry = entriesBySession.get(session);
         return entry == null ? LogPosition.START : entry.position();
     }
 
-    void setNewestPosition(ReportStream stream, long position) {
-        removeStream(stream);
-        Entry entry = new Entry(stream, position, nextSequence++);
-        entriesByStream.put(stream, entry);
+    void setNewestPosition(Session session, long position) {
+        removeSession(session);
+        Entry entry = new Entry(session, position, nextSequence++);
+        entriesBySession.put(session, entry);
         entries.add(entry);
     }
 
-    void removeStream(ReportStream stream) {
-        Entry entry = entriesByStream.remove(stream);
+    void removeSession(Session session) {
+        Entry entry = entriesBySession.remove(session);
         if (entry != null) {
             entries.remove(entry);
         }
@@ -62,15 +62,15 @@ final class UnorderedFills {
     void confirmThrough(long confirmedPosition, long nowNanos) {
         while (!isEmpty() && entries.getFirst().position() <= confirmedPosition) {
             Entry entry = entries.getFirst();
-            removeStream(entry.stream());
-            confirmationSender.accept(entry.stream(), entry.position());
+            removeSession(entry.session());
+            confirmationSender.accept(entry.session(), entry.position());
         }
         boolean progressDue = entries.size() <= MAX_UNPACED_COUNT
                 || nowNanos - reportedNanos >= entries.size() * PROGRESS_NANOS_PER_STREAM;
         if (progressDue && confirmedPosition > reportedPosition) {
             reportedPosition = confirmedPosition;
             reportedNanos = nowNanos;
-            entries.forEach(entry -> confirmationSender.accept(entry.stream(), confirmedPosition));
+            entries.forEach(entry -> confirmationSender.accept(entry.session(), confirmedPosition));
         }
     }
 }

@@ -2,10 +2,12 @@ package dev.mulberry.node.shard;
 
 import dev.mulberry.node.replica.ReplicaHost;
 import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.BackgroundScheduler;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.MessageHeaders;
 import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.runtime.NodeId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,14 +17,22 @@ import org.agrona.DirectBuffer;
 /** The loop that owns every shard whose id, modulo the node's number of shard loops, is this loop's number. */
 public final class ShardLoop implements Loop {
     private final ReplicaHost host;
+    private final BackgroundScheduler backgroundScheduler;
     private final List<ShardReplica> shards = new ArrayList<>();
     private final int loopCount;
+    private final int site;
 
     /** Loads the shards' snapshots. Blocks. */
     public ShardLoop(
-            NodeContext node, LoopContext loop, ReplicaHost host, Function<Shard, List<ShardService>> serviceFactory)
+            NodeContext node,
+            LoopContext loop,
+            ReplicaHost host,
+            BackgroundScheduler backgroundScheduler,
+            Function<Shard, List<ShardService>> serviceFactory)
             throws IOException {
         this.host = host;
+        site = node.getSite();
+        this.backgroundScheduler = backgroundScheduler;
         this.loopCount = node.getSettings().shardLoopCount();
         int shardCount = node.getTopology().getShardCount();
         for (int shardId = Address.getIndex(loop.getAddress()); shardId < shardCount; shardId += loopCount) {
@@ -50,12 +60,16 @@ public final class ShardLoop implements Loop {
 
     @Override
     public void onPeerDisconnected(int nodeId) {
+        if (NodeId.getSite(nodeId) == site) {
+            backgroundScheduler.beginFailover();
+        }
         host.onPeerDisconnected(nodeId);
         shards.forEach(shard -> shard.onPeerDisconnected(nodeId));
     }
 
     @Override
     public long poll() {
-        return host.poll();
+        long deadlineNanos = host.poll();
+        return Math.min(deadlineNanos, backgroundScheduler.poll());
     }
 }

@@ -8,6 +8,7 @@ import dev.mulberry.node.feed.FeedLoopState;
 import dev.mulberry.node.feed.FeedService;
 import dev.mulberry.node.replica.codec.LeaderAnnouncementEncoder;
 import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.BackgroundScheduler;
 import dev.mulberry.node.runtime.FixedLoopContext;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeContext;
@@ -47,10 +48,11 @@ final class FakeLeader extends InMemoryLeader {
     private LoopContext loop;
     private RaftGroup raftGroup;
     private FeedService service;
+    private BackgroundScheduler backgroundScheduler;
     private int term;
 
     FakeLeader(FakeVenue venue, int site, int shardId) {
-        super(site, shardId, FakeVenue.BUFFER_SCALE);
+        super(site, shardId, venue.bufferScale);
         this.venue = venue;
         this.site = site;
         this.shardId = shardId;
@@ -69,7 +71,8 @@ final class FakeLeader extends InMemoryLeader {
         SnapshotMetadata metadata = new SnapshotMetadata(1, term, SnapshotMetadata.EMPTY.configuration());
         raftGroup =
                 new RaftGroup(node.getNodeId(), RaftSettings.DEFAULTS, new RaftCodecs(), null, venue.random, metadata);
-        service = new FeedService(this, new FeedLoopState());
+        backgroundScheduler = new BackgroundScheduler(venue);
+        service = new FeedService(this, new FeedLoopState(backgroundScheduler));
         service.onLeadershipGained();
         announceLeadership();
     }
@@ -110,6 +113,7 @@ final class FakeLeader extends InMemoryLeader {
         if (TimeUnit.NANOSECONDS.toMillis(venue.getMonotonicNanos()) % backgroundDelayMillis == 0) {
             executor.runPendingTasks();
         }
+        venue.meter.measureCall(backgroundScheduler::poll);
         venue.meter.measureCall(() -> service.poll(venue.getMonotonicNanos()));
     }
 

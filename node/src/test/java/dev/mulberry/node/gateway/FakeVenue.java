@@ -45,6 +45,7 @@ final class FakeVenue implements TimeSource, Transport {
 
     final AllocationMeter meter = new AllocationMeter();
     final SplittableRandom random;
+    final int bufferScale;
     /** The probability with which a message is lost, with which it is duplicated, and with which it is delayed. */
     double faultProbability;
 
@@ -74,11 +75,17 @@ final class FakeVenue implements TimeSource, Transport {
     }
 
     FakeVenue(long seed, long heapBytes) {
+        this(seed, heapBytes, BUFFER_SCALE);
+    }
+
+    /** @param bufferScale divides the sizes of blocks, pages and queues */
+    FakeVenue(long seed, long heapBytes, int bufferScale) {
+        this.bufferScale = bufferScale;
         random = new SplittableRandom(seed);
         List<Integer> nodeIds =
                 IntStream.range(0, 9).mapToObj(i -> NodeId.of(i / 3, i % 3 + 1)).toList();
         Topology topology = new Topology(3, SHARD_COUNT, 3, nodeIds);
-        NodeSettings settings = new NodeSettings(1, 1, 1 << 20, BUFFER_SCALE, Duration.ZERO, false, heapBytes, false);
+        NodeSettings settings = new NodeSettings(1, 1, 1 << 20, bufferScale, Duration.ZERO, false, heapBytes, false);
         for (int nodeId : nodeIds) {
             NodeContext node = new NodeContext(nodeId, topology, settings, new ClockGuard(this), createReferenceData());
             LoopContext loop = new FixedLoopContext(Address.ofGateway(nodeId, 0), this, this, gatewayExecutor, random);

@@ -1,0 +1,37 @@
+# One share of a loop for background work
+
+## Problem
+
+Replays had no limit per gateway loop. Each of 64 shards could have two pages of up to 768 KiB under way, and a page was delivered in one piece, ahead of
+the live answers behind it. One drop copy that resumed took its node's fill p99 from 2 ms to 2.2 s. Shard loops limited their reads by a count of rows per
+millisecond, which a slow host stretches, and the replays of a failover bypassed that limit. The sweep of sessions had a slice size of its own.
+
+## Decision
+
+Each loop has one `BackgroundScheduler`. It runs after the work that orders wait for.
+
+| Rule | Reason |
+|---|---|
+| At most 250 µs per iteration | An order crosses a gateway loop twice and a shard loop about three times |
+| After an iteration of over 750 µs, a third of that iteration | With a fixed slice, a saturated loop with iterations of 12 ms would give a replay 2%, and it would never end |
+| A third of the loop's time in the long run | The rest absorbs bursts, and a catch-up does not raise the node's load pressure to its maximum |
+| For 300 ms after a node of the site disconnects, only the slices apply | Its sessions wait for their replays. A first version kept 50 ms of unused time for this, which `FairnessTest` showed a flood of queries to take too |
+| A job costs its measured time, or 80 ns per declared row if that is more | Time alone is unlimited in the simulator, and rows alone are wrong by a factor of two between hosts |
+| A measurement counts for at most 10 ms | A stolen vCPU must not stop the jobs for three times as long |
+| Owners take turns | A logon does not wait behind a drop copy |
+
+## Replay pages at the gateway
+
+A page shares one ordered channel with the live events, and the last page of a replay must be delivered before the live events behind it.
+
+| Option | Result |
+|---|---|
+| Stop reading the channel while a page is delivered | Rejected on paper: it delays the resident sessions, which is the problem |
+| Buffer the live events of the page's streams | Rejected on paper: a second way into the live feed, and a buffer that needs its own limit |
+| Small pages only | Rejected on paper: a replay gets one page per round trip, and must outrun the live events |
+| **Deliver a page of over 256 events by jobs, and treat it as not the last** | Chosen. The stream asks again, and each round is smaller. The leader needs no change |
+
+On a saturated loop a round trip can bring more than 256 events for ever. The seventh large last page is therefore delivered at once. `LargeReplayTest` has that case.
+
+**Wrong guess.** The first version also wrote every replay request from a job, one iteration later. A resumed session's first order then overtook its request, so the
+leader saw a missed event and read history for a session that had missed nothing. A job now runs at once if no other waits and the slice has time left.
