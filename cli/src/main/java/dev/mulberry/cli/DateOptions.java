@@ -50,7 +50,7 @@ final class DateOptions {
                 case "yesterday" -> LocalDate.now(zone).minusDays(1);
                 default -> LocalDate.parse(text);
             };
-            if (day.getYear() <= LocalDate.EPOCH.getYear() || day.getYear() > 2200) {
+            if (!TradeSelection.isValidDate(day)) {
                 throw new IllegalArgumentException("--date " + text + " is not in the years 1971 to 2200");
             }
             return day;

@@ -5,7 +5,9 @@ import dev.mulberry.fix.marketdata.BookFeeds;
 import dev.mulberry.fix.marketdata.SecurityLists;
 import dev.mulberry.fix.message.InboundMessage;
 import dev.mulberry.fix.message.OutboundMessage;
+import dev.mulberry.fix.order.AccountMassStatus;
 import dev.mulberry.fix.order.OrderEntry;
+import dev.mulberry.fix.order.TradeCaptureRequests;
 import dev.mulberry.protocol.Reason;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -21,14 +23,19 @@ record ApplicationRouter(
         boolean dropCopy,
         OrderEntry orders,
         SecurityLists securityLists,
+        AccountMassStatus accountStatus,
+        TradeCaptureRequests tradeCaptures,
         BookFeeds bookFeeds,
         StepQueue querySteps,
         Consumer<OutboundMessage> output) {
     /** About 500 requests. */
     private static final int MAX_QUEUED_QUERY_BYTES = 1 << 20;
 
-    private static final Set<String> DROP_COPY_TYPES =
-            Set.of(MsgType.SECURITY_LIST_REQUEST, MsgType.MARKET_DATA_REQUEST);
+    private static final Set<String> DROP_COPY_TYPES = Set.of(
+            MsgType.ORDER_MASS_STATUS_REQUEST,
+            MsgType.TRADE_CAPTURE_REPORT_REQUEST,
+            MsgType.SECURITY_LIST_REQUEST,
+            MsgType.MARKET_DATA_REQUEST);
 
     void routeMessage(InboundMessage message) {
         if (dropCopy && !DROP_COPY_TYPES.contains(message.getType())) {
@@ -42,6 +49,7 @@ record ApplicationRouter(
                     MsgType.ORDER_MASS_CANCEL_REQUEST,
                     MsgType.ORDER_STATUS_REQUEST -> orders.onOrderMessage(message);
             case MsgType.QUOTE, MsgType.MASS_QUOTE, MsgType.QUOTE_CANCEL -> orders.onQuoteMessage(message);
+            case MsgType.TRADE_CAPTURE_REPORT_REQUEST -> tradeCaptures.onRequest(message);
             case MsgType.MARKET_DATA_REQUEST -> bookFeeds.onRequest(message);
             case MsgType.ORDER_MASS_STATUS_REQUEST, MsgType.SECURITY_LIST_REQUEST -> queueQuery(message);
             default ->
@@ -58,6 +66,8 @@ record ApplicationRouter(
                     message, BusinessRejectReason.OTHER, Reason.OVERLOADED + ": too many list requests are unanswered");
         } else if (message.getType().equals(MsgType.SECURITY_LIST_REQUEST)) {
             securityLists.onRequest(message);
+        } else if (dropCopy || AccountMassStatus.asksForAccount(message)) {
+            accountStatus.onRequest(message);
         } else {
             querySteps.addTask(message.estimateHeapBytes(), orders.reportMassStatus(message));
         }

@@ -10,7 +10,9 @@ import dev.mulberry.fix.marketdata.BookFeeds;
 import dev.mulberry.fix.marketdata.SecurityLists;
 import dev.mulberry.fix.message.InboundMessage;
 import dev.mulberry.fix.message.RequestRefusal;
+import dev.mulberry.fix.order.AccountMassStatus;
 import dev.mulberry.fix.order.OrderEntry;
+import dev.mulberry.fix.order.TradeCaptureRequests;
 import dev.mulberry.fix.order.VenueBridge;
 import dev.mulberry.fix.order.VenueSession;
 import dev.mulberry.fix.recovery.DisconnectTimer;
@@ -332,6 +334,8 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
                 id.dropCopy(),
                 orders,
                 new SecurityLists(venue, context.listQueries(), queues.getQuerySteps(), memory, layer::sendMessage),
+                new AccountMassStatus(venue, queues.getQuerySteps(), memory, layer::sendMessage),
+                new TradeCaptureRequests(venue, queues.getQuerySteps(), memory, layer::sendMessage),
                 bookFeeds,
                 queues.getQuerySteps(),
                 layer::sendMessage);

@@ -273,7 +273,7 @@ final class FixVenue implements AutoCloseable {
                 .get();
     }
 
-    private Session connectOperator(int site) throws Exception {
+    Session connectOperator(int site) throws Exception {
         ClusterConfiguration configuration = cluster.getConfiguration();
         return client.connect(
                         configuration.getClientAddresses(site),

@@ -9,7 +9,11 @@ import dev.mulberry.client.model.HistoryQuery;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Post;
+import dev.mulberry.client.model.ReportFilter;
 import dev.mulberry.client.model.Request;
+import dev.mulberry.client.model.Trade;
+import dev.mulberry.client.report.TradeReader;
+import dev.mulberry.client.report.TradeSelection;
 import dev.mulberry.client.session.ResumeToken;
 import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.client.session.SessionOptions;
@@ -29,6 +33,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -59,7 +64,7 @@ final class ReadBenchmark {
         instruments = operator.listInstruments().join();
     }
 
-    /** Takes the cluster file, and distinct multiples of the usual size. */
+    /** Takes the cluster file, and distinct multiples of the usual size. {@code -DkeepPostings=true} leaves them for timing the commands. */
     public static void main(String[] arguments) throws IOException {
         ClusterConfiguration cluster = ClusterConfiguration.read(Path.of(arguments[0]));
         try (MulberryClient client = MulberryClient.create(cluster.getAuthorityCertificateFile())) {
@@ -109,13 +114,52 @@ final class ReadBenchmark {
                 "status of an unknown order",
                 () -> trader.getRequestStatus(instruments.getFirst(), fillCount + 1L)
                         .join());
+        measureReports(dealer, trader);
         SessionOptions replay = SessionOptions.of(dealerName, secret).withResumeToken(ResumeToken.BEGINNING);
         printTime("replay of " + fillCount + " fills", () -> replayFills(replay, fillCount));
         printTime("replay with a window of 1 MiB", () -> replayFills(replay.withReportWindow(1 << 20), fillCount));
+        printTime(
+                "operator's cancel, to its completion",
+                () -> operator.getReports()
+                        .cancelForAccount(dealerName, instruments.get(1), 1)
+                        .getCompletion()
+                        .join());
+        if (Boolean.getBoolean("keepPostings")) {
+            return;
+        }
         printTime("mass cancel of " + postingCount + " postings", () -> {
             dealer.send(MassCancel.ofAllInstruments(postingCount + 1L));
             counts.get(ReportType.CANCELLED).acquireUninterruptibly(postingCount);
         });
+    }
+
+    private void measureReports(Session dealer, Session trader) {
+        printTime("open requests of the dealer", () -> dealer.listOpenRequests().join());
+        printTime(
+                "open requests of the trader, which has none",
+                () -> trader.listOpenRequests().join());
+        printTime(
+                "open requests of all accounts",
+                () -> operator.listOpenRequests().join());
+        printTime("all trades", () -> readTrades(TradeSelection.ALL));
+        printTime(
+                "trades of a quiet instrument",
+                () -> readTrades(TradeSelection.ALL.withFilter(ReportFilter.ALL.withInstrument(instruments.get(64)))));
+        long nowNanos = TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis());
+        printTime(
+                "trades of a period after all fills",
+                () -> readTrades(new TradeSelection(ReportFilter.ALL, nowNanos, Long.MAX_VALUE)));
+    }
+
+    private void readTrades(TradeSelection selection) {
+        TradeReader reader = operator.getReports().readLiveTrades(selection).join();
+        long tradeCount = 0;
+        for (List<Trade> trades = reader.nextBatch().join();
+                !trades.isEmpty();
+                trades = reader.nextBatch().join()) {
+            tradeCount += trades.size();
+        }
+        System.out.println("  (" + tradeCount + " trades)");
     }
 
     private void replayFills(SessionOptions options, int fillCount) {

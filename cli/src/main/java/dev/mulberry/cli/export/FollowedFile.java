@@ -195,7 +195,7 @@ public final class FollowedFile implements AutoCloseable {
         Checkpoint checkpoint = Checkpoint.readFile(checkpointFile);
         if (!checkpoint.selection().equals(selection)) {
             throw new IllegalArgumentException(
-                    file + " was started by another command or --account, or with options that select other rows");
+                    file + " was started with another --account, or with options that select other rows");
         }
         token = checkpoint.token();
         checkpoint.digests().forEach(this::putDigest);

@@ -10,7 +10,7 @@ import org.agrona.IoUtil;
 /** Creates an export so that it appears only when it is complete and synced. */
 final class NewFiles {
     interface ContentWriter {
-        /** @param file is in an empty temporary directory, which may take other temporary files */
+        /** Creates {@code file}, whose directory is empty and may take other temporary files. */
         void writeContent(Path file) throws IOException, InterruptedException;
     }
 

@@ -37,6 +37,13 @@ public record ReportFilter(
         return new ReportFilter(account, firm, newInstrument);
     }
 
+    /** Returns whether {@code party} is a side of a trade that was asked for. The counterparty of a trader or dealer never is. */
+    public boolean selectsParty(Party party) {
+        return !party.account().isEmpty()
+                && (account.isEmpty() || account.equals(party.account()))
+                && (firm.isEmpty() || firm.equals(party.firm()));
+    }
+
     public int getInstrumentId() {
         return instrument == null ? Protocol.ALL_INSTRUMENTS : instrument.id();
     }

@@ -90,19 +90,19 @@ public final class Positions {
         this.grouping = grouping;
     }
 
-    /** Adds each side that the filter selects. The counterparty of a trader or dealer is never selected. */
+    /** Adds each side that the filter selects. */
     public void addTrade(Trade trade) {
         if (trade.status() != TradeStatus.CONFIRMED && trade.status() != TradeStatus.ACCEPTED) {
             throw new IllegalArgumentException("trade " + trade.fillId() + " has a status that needs a newer release");
         }
         BigInteger quantity = BigInteger.valueOf(trade.quantity());
         BigDecimal value = trade.computeValue();
-        if (isSelected(trade.buyer())) {
+        if (filter.selectsParty(trade.buyer())) {
             Position position = countTrade(trade.buyer(), trade);
             position.boughtQuantity = position.boughtQuantity.add(quantity);
             position.boughtValue = position.boughtValue.add(value);
         }
-        if (isSelected(trade.seller())) {
+        if (filter.selectsParty(trade.seller())) {
             Position position = countTrade(trade.seller(), trade);
             position.soldQuantity = position.soldQuantity.add(quantity);
             position.soldValue = position.soldValue.add(value);
@@ -116,12 +116,6 @@ public final class Positions {
                 .flatMap(entry -> entry.getValue().values().stream()
                         .sorted(Comparator.comparing(position -> position.instrument.symbol())))
                 .toList();
-    }
-
-    private boolean isSelected(Party party) {
-        return !party.account().isEmpty()
-                && (filter.account().isEmpty() || filter.account().equals(party.account()))
-                && (filter.firm().isEmpty() || filter.firm().equals(party.firm()));
     }
 
     private Position countTrade(Party party, Trade trade) {

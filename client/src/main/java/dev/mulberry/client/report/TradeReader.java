@@ -2,6 +2,7 @@ package dev.mulberry.client.report;
 
 import dev.mulberry.client.history.EventToken;
 import dev.mulberry.client.history.HistorySource;
+import dev.mulberry.client.model.Cursor;
 import dev.mulberry.client.model.Trade;
 import dev.mulberry.client.session.ReportQueries;
 import dev.mulberry.client.session.ReportQueries.LogRange;
@@ -24,6 +25,7 @@ public final class TradeReader {
 
     private final HistorySource source;
     private final TradeSelection selection;
+    private final EventToken startToken;
     private final EventToken endToken;
     private final long completeThroughTimestamp;
     private final List<Integer> unreachableSites;
@@ -42,6 +44,7 @@ public final class TradeReader {
             List<Integer> unreachableSites) {
         this.source = source;
         this.selection = selection;
+        this.startToken = startToken;
         this.endToken = endToken;
         this.completeThroughTimestamp = completeThroughTimestamp;
         this.unreachableSites = unreachableSites;
@@ -72,6 +75,14 @@ public final class TradeReader {
     /** Returns the sites whose recent trades a reader from {@link Reports#readLiveTrades} may lack. */
     public List<Integer> getUnreachableSites() {
         return unreachableSites;
+    }
+
+    /** Returns a new reader of this range's part in {@code shard}. Reading the shards in turn takes less memory than merging them. */
+    public TradeReader selectShard(int shard) {
+        List<Cursor> cursors = new ArrayList<>(startToken.cursors());
+        cursors.set(shard, endToken.cursors().get(shard));
+        return new TradeReader(
+                source, selection, startToken, new EventToken(cursors), completeThroughTimestamp, unreachableSites);
     }
 
     /** Returns a future for the next trades, which are none only at the end of the range. */

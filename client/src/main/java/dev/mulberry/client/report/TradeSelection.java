@@ -20,6 +20,11 @@ public record TradeSelection(ReportFilter filter, long minTimestamp, long maxTim
         return new TradeSelection(newFilter, minTimestamp, maxTimestamp);
     }
 
+    /** Returns whether timestamps can express {@code date} in every zone: in the years 1971 to 2200. */
+    public static boolean isValidDate(LocalDate date) {
+        return date.getYear() >= 1971 && date.getYear() <= 2200;
+    }
+
     /** Selects one calendar day of {@code zone}. */
     public TradeSelection withDate(LocalDate date, ZoneId zone) {
         return new TradeSelection(

@@ -1,5 +1,6 @@
 package dev.mulberry.fix.order;
 
+import dev.mulberry.client.model.OpenRequest;
 import dev.mulberry.fix.message.InboundFields;
 import dev.mulberry.fix.message.InboundMessage;
 import dev.mulberry.fix.message.OutboundFields;
@@ -93,6 +94,30 @@ final class Answers {
 
     static OutboundMessage describeStatus(FixOrder order) {
         return describeOrder(order, ExecType.ORDER_STATUS);
+    }
+
+    /** Describes a request of any session, as the venue knows it: without its ClOrdID or its average price. */
+    static OutboundMessage describeOpenRequest(OpenRequest request) {
+        char status = request.filledQuantity() == 0 ? OrdStatus.NEW : OrdStatus.PARTIALLY_FILLED;
+        return beginReport(ExecType.ORDER_STATUS)
+                .set(OrderID.FIELD, request.requestId())
+                .set(Account.FIELD, request.owner().accountId())
+                .set(
+                        OrdStatus.FIELD,
+                        switch (request.state()) {
+                            case CANCEL_PENDING -> OrdStatus.PENDING_CANCEL;
+                            case AMEND_PENDING -> OrdStatus.PENDING_REPLACE;
+                            case SUSPENDED -> OrdStatus.SUSPENDED;
+                            default -> status;
+                        })
+                .set(Symbol.FIELD, request.instrument().symbol())
+                .set(Side.FIELD, encodeSide(request.side()))
+                .set(Price.FIELD, Prices.format(request.price()))
+                .set(OrderQty.FIELD, request.quantity())
+                .set(OrdType.FIELD, OrdType.LIMIT)
+                .set(CumQty.FIELD, request.filledQuantity())
+                .set(LeavesQty.FIELD, request.quantity() - request.filledQuantity())
+                .set(CopyMsgIndicator.FIELD, "Y");
     }
 
     /** Reports a fill. Without {@code order}, as in a drop copy, the cumulative fields are 0. */

@@ -48,6 +48,7 @@ final class OperatorChangeChecker {
     private record AccountLog(int accountId, int shard, int origin) {}
 
     private final Map<RequestKey, Start> starts = new HashMap<>();
+    private final Set<RequestKey> operatorCancelTargets = new HashSet<>();
     private final Set<RequestKey> restingOrders = new HashSet<>();
     private final Map<EventId, RestrictionVersion> versionsByEvent = new HashMap<>();
 
@@ -96,6 +97,8 @@ final class OperatorChangeChecker {
         switch (event.getType()) {
             case FILL -> checkFill(view, committed, engine);
             case VENUE_CLOSED -> closeTimestamps.put(view, event.getTimestamp());
+            case OPERATOR_CANCEL ->
+                operatorCancelTargets.add(new RequestKey(event.getAccountId(), event.getTargetRequestId()));
             case ORDER_RESTING -> restingOrders.add(request);
             case ORDER_EXPIRED -> {
                 // A halt alone expires a queued order.
@@ -212,7 +215,7 @@ final class OperatorChangeChecker {
     }
 
     /**
-     * Requests also end with a delisting, with cancel-on-disconnect, with the retirement of the site of a posting that has a suspension timeout, at a site where the
+     * Requests also end with an operator's cancel, with a delisting, with cancel-on-disconnect, with the retirement of the site of a posting that has a suspension timeout, at a site where the
      * account is still disabled, and beyond the limits of mass cancels.
      */
     private boolean hasOtherCause(RequestKey target, CommittedEvent start, Shard shard) {
@@ -220,7 +223,8 @@ final class OperatorChangeChecker {
         AccountLog log = new AccountLog(
                 target.accountId(), start.id().shard(), start.id().origin());
         MassCancelModel.Start modelStart = massCancels.findStart(target).orElseThrow();
-        return shard.getNodeContext().getReferenceData().isDelisted(event.getInstrumentId())
+        return operatorCancelTargets.contains(target)
+                || shard.getNodeContext().getReferenceData().isDelisted(event.getInstrumentId())
                 || (event.getType() == EventType.POSTED
                         && event.get(EventField.SUSPEND_AFTER_MILLIS) > 0
                         && logs.isFromLostSite(start))

@@ -12,10 +12,12 @@ import dev.mulberry.simulator.runtime.Recorder;
 import dev.mulberry.simulator.runtime.Scheduler;
 import dev.mulberry.simulator.runtime.Violation;
 import dev.mulberry.simulator.workload.RandomWorkload;
+import dev.mulberry.simulator.workload.ReportWorkload;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import dev.mulberry.simulator.workload.SimulatedSubscriber;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -178,6 +180,8 @@ public record SeedRun(
         RepriceChecker repriceChecker = new RepriceChecker(simulation.getCommittedLogs());
         simulation.getClients().forEach(client -> client.queryPendingSitesOfAmends(repriceChecker));
         chooseDefaultSuspensionTimeout(simulation);
+        ReportWorkload reports = connectReportReader(simulation, new RandomChoices(simulation));
+        reports.start(workload::isRunning);
         int roundCount = scheduler.getRandom().nextInt(5) == 0 ? 2 : 1;
         for (int round = 0; round < roundCount; round++) {
             new FaultRound(simulation, workload, new RandomChoices(simulation)).runRound();
@@ -185,7 +189,8 @@ public record SeedRun(
         lotSizeChecker.checkEvents(simulation.getCommittedLogs());
         repriceChecker.checkFills();
         subscriber.moveToAnySite();
-        simulation.runUntilNone(subscriber::findMissingEvent);
+        simulation.runUntilNone(() -> subscriber.findMissingEvent().or(reports::findUnfollowedTrade));
+        reports.checkFinalLogs();
     }
 
     /** The gateway refuses the workload's odd quantities, so most seeds keep lots of 1. */
@@ -196,6 +201,39 @@ public record SeedRun(
                 .getOperator("a")
                 .runCommand("instruments.define", instrument.symbol(), "", Integer.toString(lotSize)));
         return new LotSizeChecker(instrument, lotSize);
+    }
+
+    /** The venue refuses firms and viewers while it runs the previous rules. */
+    private static ReportWorkload connectReportReader(Simulation simulation, RandomChoices choices) {
+        List<List<String>> rows = List.of(
+                List.of("dealer-1", "dealer", "", "", "", "", "", "Bank"),
+                List.of("trader-1", "trader", "", "", "", "", "", "Fund"),
+                List.of("trader-2", "trader", "", "", "", "", "", "Fund"),
+                List.of("viewer-1", "viewer", Cluster.SECRET));
+        boolean hasViewer = simulation.awaitResult(simulation
+                .getOperator("a")
+                .sendCommand("accounts.define", rows)
+                .handle((_, failure) -> failure == null));
+        simulation.runUntil(
+                "every node has the firms",
+                () -> !hasViewer
+                        || simulation.getLiveNodes().stream()
+                                .allMatch(node -> node.getNode()
+                                                .getContext()
+                                                .getReferenceData()
+                                                .findAccount("viewer-1")
+                                        != null));
+        ReferenceData referenceData =
+                simulation.getNode("a1").getNode().getContext().getReferenceData();
+        String operator = ReferenceData.INITIAL_OPERATOR_NAME;
+        String readerName = choices.chooseElement(
+                List.of(operator, operator, hasViewer ? "viewer-1" : operator, "dealer-1", "trader-1"));
+        return new ReportWorkload(
+                simulation.getCluster(),
+                simulation.getCommittedLogs(),
+                referenceData,
+                Objects.requireNonNull(referenceData.findAccount(readerName)),
+                choices::chooseSiteName);
     }
 
     private static SimulatedSubscriber connectSubscriber(Simulation simulation, RandomChoices choices) {

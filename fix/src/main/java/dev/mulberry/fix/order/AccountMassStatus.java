@@ -1,0 +1,131 @@
+package dev.mulberry.fix.order;
+
+import dev.mulberry.client.Session;
+import dev.mulberry.client.model.OpenRequest;
+import dev.mulberry.client.model.OpenRequestList;
+import dev.mulberry.client.model.ReportFilter;
+import dev.mulberry.fix.loop.MemoryBudget;
+import dev.mulberry.fix.loop.PagedTask;
+import dev.mulberry.fix.loop.StepQueue;
+import dev.mulberry.fix.message.InboundMessage;
+import dev.mulberry.fix.message.OutboundMessage;
+import dev.mulberry.fix.message.RequestRefusal;
+import dev.mulberry.protocol.AccountRoles;
+import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import quickfix.field.ExecType;
+import quickfix.field.LastRptRequested;
+import quickfix.field.MassStatusReqID;
+import quickfix.field.MassStatusReqType;
+import quickfix.field.NoPartyIDs;
+import quickfix.field.Text;
+import quickfix.field.TotNumReports;
+
+/** Answers an OrderMassStatusRequest from the venue's list of open requests, which covers all sessions and sites. */
+public final class AccountMassStatus {
+    /** The MassStatusReqType "status for orders for a PartyID". */
+    private static final String ONE_PARTY = "8";
+
+    private static final long REQUEST_HEAP_BYTES = 128;
+
+    private final Session venue;
+    private final StepQueue steps;
+    private final MemoryBudget.Share memory;
+    private final Consumer<OutboundMessage> output;
+
+    public AccountMassStatus(
+            Session venue, StepQueue steps, MemoryBudget.Share memory, Consumer<OutboundMessage> output) {
+        this.venue = venue;
+        this.steps = steps;
+        this.memory = memory;
+        this.output = output;
+    }
+
+    public static boolean asksForAccount(InboundMessage request) {
+        return request.getText(MassStatusReqType.FIELD).equals(ONE_PARTY);
+    }
+
+    /** Asks the venue only when the request's turn has come, so a session holds one list at a time. */
+    public void onRequest(InboundMessage request) {
+        CompletableFuture<Boolean> started = new CompletableFuture<>();
+        CompletableFuture<OpenRequestList> list = started.thenCompose(_ -> createFilter(request))
+                .thenCompose(filter -> venue.getReports().listOpenRequests(filter));
+        steps.addTask(
+                () -> {
+                    started.complete(true);
+                    return list;
+                },
+                request.estimateHeapBytes(),
+                PagedTask.createLazily(() -> list.isCompletedExceptionally()
+                        ? PagedTask.of(() -> rejectRequest(request, RequestRefusal.fromFailure(list.exceptionNow())))
+                        : reportRequests(request, list.join())));
+    }
+
+    private CompletableFuture<ReportFilter> createFilter(InboundMessage request) {
+        try {
+            request.requireValue(
+                    MassStatusReqType.FIELD,
+                    "MassStatusReqType must be 1 (security), 7 (all) or 8 (party)",
+                    Answers.ONE_SECURITY,
+                    Answers.ALL_ORDERS,
+                    ONE_PARTY);
+            boolean hasSymbol = !request.getSymbol().isEmpty()
+                    || request.getText(MassStatusReqType.FIELD).equals(Answers.ONE_SECURITY);
+            CompletableFuture<ReportFilter> filter = ReportFilters.parseFilter(venue, request, hasSymbol);
+            if (AccountRoles.readsAllAccounts(venue.getLogon().role())
+                    && !hasSymbol
+                    && request.listEntries(NoPartyIDs.FIELD).isEmpty()) {
+                throw new RequestRefusal(
+                        Reason.INVALID_ARGUMENT, "an operator or viewer must name a Symbol or a PartyID");
+            }
+            return filter;
+        } catch (RequestRefusal refusal) {
+            return CompletableFuture.failedFuture(refusal);
+        }
+    }
+
+    private PagedTask reportRequests(InboundMessage request, OpenRequestList list) {
+        List<OpenRequest> requests = list.requests();
+        String warning = list.unreachableSites().stream()
+                .map(site -> "SITE_UNREACHABLE " + Protocol.formatSite(site))
+                .collect(Collectors.joining(", "));
+        if (requests.isEmpty()) {
+            return PagedTask.of(() -> rejectRequest(
+                    request,
+                    new RequestRefusal(
+                            Reason.UNKNOWN_TARGET, "no order is open" + (warning.isEmpty() ? "" : "; " + warning))));
+        }
+        memory.chargeBytes(REQUEST_HEAP_BYTES * requests.size());
+        Iterator<OpenRequest> remaining = requests.iterator();
+        return () -> {
+            for (int count = 0; count < PagedTask.PAGE_ROW_COUNT && remaining.hasNext(); count++) {
+                memory.releaseBytes(REQUEST_HEAP_BYTES);
+                OutboundMessage report =
+                        Answers.describeOpenRequest(remaining.next()).set(Text.FIELD, warning);
+                sendReport(request, report, requests.size(), !remaining.hasNext());
+            }
+            return remaining.hasNext();
+        };
+    }
+
+    private void rejectRequest(InboundMessage request, RequestRefusal refusal) {
+        sendReport(
+                request,
+                Answers.rejectOrder(request, /* existing= */ null, ExecType.ORDER_STATUS, refusal),
+                0,
+                /* last= */ true);
+    }
+
+    private void sendReport(InboundMessage request, OutboundMessage report, int reportCount, boolean last) {
+        output.accept(report.reverseRoute(request)
+                .copyFields(request, MassStatusReqID.FIELD)
+                .set(TotNumReports.FIELD, reportCount)
+                .set(LastRptRequested.FIELD, last ? "Y" : "N")
+                .excludeFromResends());
+    }
+}
