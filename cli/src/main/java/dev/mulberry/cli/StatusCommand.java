@@ -67,6 +67,7 @@ final class StatusCommand extends SessionCommand {
         if (!linkReport.links().isEmpty()) {
             tables.add(linkReport.tabulateLinks());
         }
+        tables.add(new ActivityReport(status.nodes()).tabulateActivity());
         for (Table table : tables) {
             output.println();
             printTable(table);

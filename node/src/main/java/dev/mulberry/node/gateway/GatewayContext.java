@@ -155,11 +155,13 @@ final class GatewayContext {
     void addSubscribedSession(Session session) {
         subscribedSessions.add(session);
         subscribers.addSession(session);
+        getCounter("gateway_sessions_started").increment();
     }
 
     void removeSubscribedSession(Session session) {
         subscribedSessions.remove(session);
         subscribers.removeSession(session);
+        getCounter("gateway_sessions_ended").increment();
     }
 
     void requestChannelPoll(int shardId) {

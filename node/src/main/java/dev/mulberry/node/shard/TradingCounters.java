@@ -1,6 +1,7 @@
 package dev.mulberry.node.shard;
 
 import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
 import dev.mulberry.node.runtime.Counters;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.MessageHeaders;
@@ -18,15 +19,19 @@ public final class TradingCounters implements ShardService {
     private final Function<Reason, LongAdder> expiryCounterFactory;
     private final Function<Reason, LongAdder> rejectionCounterFactory;
     private final LongAdder fillCounter;
+    private final LongAdder filledQuantityCounter;
     private final LongAdder queuedOrderCounter;
     private final int localSite;
 
     /** Published once per poll, so that a fill costs no atomic operation. */
     private int unpublishedFillCount;
 
+    private long unpublishedQuantity;
+
     public TradingCounters(Counters counters, int localSite) {
         this.localSite = localSite;
         fillCounter = counters.getCounter("fills");
+        filledQuantityCounter = counters.getCounter("filled_quantity");
         queuedOrderCounter = counters.getCounter("orders_queued");
         expiryCounterFactory = reason -> counters.getCounter("orders_expired_" + formatReason(reason));
         rejectionCounterFactory = reason -> counters.getCounter("shard_rejected_" + formatReason(reason));
@@ -53,7 +58,10 @@ public final class TradingCounters implements ShardService {
             return;
         }
         switch (event.getType()) {
-            case FILL -> unpublishedFillCount++;
+            case FILL -> {
+                unpublishedFillCount++;
+                unpublishedQuantity += event.get(EventField.QUANTITY);
+            }
             case ORDER_QUEUED -> queuedOrderCounter.increment();
             case ORDER_EXPIRED ->
                 expiryCounters
@@ -72,6 +80,8 @@ public final class TradingCounters implements ShardService {
         if (unpublishedFillCount > 0) {
             fillCounter.add(unpublishedFillCount);
             unpublishedFillCount = 0;
+            filledQuantityCounter.add(unpublishedQuantity);
+            unpublishedQuantity = 0;
         }
         return Loop.NO_DEADLINE;
     }

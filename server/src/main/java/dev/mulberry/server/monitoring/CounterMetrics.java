@@ -1,5 +1,6 @@
 package dev.mulberry.server.monitoring;
 
+import dev.mulberry.node.runtime.Counters;
 import dev.mulberry.protocol.Reason;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
@@ -18,8 +19,7 @@ import java.util.stream.Stream;
 
 /** Exports a node's counters with the help texts of {@code counters.properties}. */
 final class CounterMetrics {
-    private static final List<String> REFUSAL_PREFIXES =
-            List.of("gateway_rejected_", "shard_rejected_", "orders_expired_");
+
     private static final Set<Reason> NON_REFUSALS = Set.of(Reason.NONE, Reason.NULL_VAL, Reason.SBE_UNKNOWN);
 
     private final Properties helpByName = new Properties();
@@ -59,11 +59,8 @@ final class CounterMetrics {
         for (Reason reason : Reason.values()) {
             if (!NON_REFUSALS.contains(reason)) {
                 String label = reason.name().toLowerCase(Locale.ROOT);
-                refusals.dataPoint(createDataPoint(
-                        Labels.of("reason", label),
-                        REFUSAL_PREFIXES.stream()
-                                .mapToLong(prefix -> valuesByName.getOrDefault(prefix + label, 0L))
-                                .sum()));
+                refusals.dataPoint(
+                        createDataPoint(Labels.of("reason", label), Counters.sumRefusals(valuesByName, reason)));
             }
         }
         return refusals.build();

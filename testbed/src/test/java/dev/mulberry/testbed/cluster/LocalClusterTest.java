@@ -114,9 +114,11 @@ class LocalClusterTest {
 
     /** Only a shard's leader in a cluster of three sites has the metrics of the links between sites. */
     @Test
-    void exportsEveryMetricThatTheAlertRulesUse(@TempDir Path directory) throws IOException, InterruptedException {
+    void exportsEveryMetricThatTheAlertRulesAndTheDashboardUse(@TempDir Path directory)
+            throws IOException, InterruptedException {
         List<String> metricNames = Pattern.compile("mulberry_\\w+")
-                .matcher(Files.readString(Path.of("../docs/alerts.yml")))
+                .matcher(Files.readString(Path.of("../docs/alerts.yml"))
+                        + Files.readString(Path.of("../docs/grafana-dashboard.json")))
                 .results()
                 .map(MatchResult::group)
                 .toList();
