@@ -64,6 +64,8 @@ describes its own time. The [manual](../README.md#documentation) describes today
 | [How does a replica catch up?](decisions/state-transfer.md) | Snapshot and history are fetched independently | Yes |
 | [When is an export complete?](decisions/export-completeness.md) | A marker event moves an idle frontier on demand | Yes |
 | [How is history followed?](decisions/event-subscription.md) | The client reads stable pages | Yes |
+| [How are trades and open orders reported?](decisions/trade-reports.md) | The client merges pages of each origin log; a firm never changes | Yes |
+| [How does Python connect?](decisions/python-client.md) | Through the Java library in a child process | Yes |
 | **The order path** | | |
 | [When does a loop send and propose?](decisions/pacing.md) | At paced intervals, in a pipeline of stages | Yes |
 | [How are the threads of a node scheduled?](decisions/loop-scheduling.md) | No loop spins, and a busy gateway loop coalesces its input | Yes |

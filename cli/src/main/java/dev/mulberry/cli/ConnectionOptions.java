@@ -46,11 +46,16 @@ final class ConnectionOptions {
     }
 
     Session openSession(MulberryClient client, ClusterConfiguration cluster, int site) throws IOException {
-        List<InetSocketAddress> addresses = SiteSelection.getAddresses(cluster, site);
-        return client.connect(
-                        addresses,
-                        SessionOptions.of(account, readSecret(cluster)).withConnectTimeout(CONNECT_TIMEOUT))
+        return client.connect(SiteSelection.getAddresses(cluster, site), createOptions(cluster))
                 .join();
+    }
+
+    List<InetSocketAddress> getAddresses(ClusterConfiguration cluster) {
+        return SiteSelection.getAddresses(cluster, selection.getSite());
+    }
+
+    SessionOptions createOptions(ClusterConfiguration cluster) throws IOException {
+        return SessionOptions.of(account, readSecret(cluster)).withConnectTimeout(CONNECT_TIMEOUT);
     }
 
     private String readSecret(ClusterConfiguration cluster) throws IOException {

@@ -40,6 +40,7 @@ import picocli.CommandLine.ScopeType;
             TradingCommands.AmendCommand.class,
             TradingCommands.OrderCommand.class,
             TradingCommands.CancelCommand.class,
+            JsonSessionCommand.class,
             BookCommand.class,
             QuotaCommand.class,
             OrdersCommand.class,

@@ -511,7 +511,7 @@ class VenueSessionTest {
                         .splitAsStream(System.getenv("PATH"))
                         .anyMatch(entry -> Files.isExecutable(Path.of(entry, "python3"))),
                 "python3 is not installed");
-        assertExampleBuys("python3", "../examples/buy_bond.py");
+        assertExampleBuys("python3", "../examples/wire_protocol.py");
     }
 
     private static void assertExampleBuys(String... launcher) throws Exception {

@@ -1,0 +1,179 @@
+"""Tests the installed package against the three-site cluster that PythonPackageTest.java starts and describes."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import threading
+import unittest
+from collections.abc import Iterator
+from decimal import Decimal
+from pathlib import Path
+
+import mulberry
+from mulberry import Fill, FillBatch, Order, Side, Stage, Stream, TimeInForce
+
+EXAMPLE_PATH = Path(__file__).resolve().parents[2] / "examples" / "buy_bond.py"
+
+
+def read_fills(stream: Stream[FillBatch], instrument: str, fill_count: int) -> tuple[list[Fill], str]:
+    """Returns at least fill_count fills of instrument, and the token that covers them."""
+    fills: list[Fill] = []
+    for batch in stream:
+        fills += [fill for fill in batch.fills if fill.instrument == instrument]
+        if len(fills) >= fill_count:
+            return fills, batch.token
+    raise AssertionError("the stream has ended")
+
+
+def wait_for_offers(session: mulberry.Session, instrument: str, expected_quantity: int) -> None:
+    with session.watch_book(instrument, interval=0.001) as books:
+        next(book for book in books if sum(level.venue_quantity for level in book.offers) == expected_quantity)
+
+
+class SessionTest(unittest.TestCase):
+    dealer: mulberry.Session
+    trader: mulberry.Session
+    symbols: Iterator[str]
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.dealer = cls.enterClassContext(mulberry.connect("bank"))
+        cls.trader = cls.enterClassContext(mulberry.connect("fund", site="b"))
+        cls.symbols = (instrument.symbol for instrument in cls.trader.list_instruments())
+
+    def setUp(self) -> None:
+        self.bond = next(self.symbols)
+        self.offer_id = self.dealer.post(self.bond, Side.SELL, "99.5", 90_000).request_id
+        wait_for_offers(self.trader, self.bond, 90_000)
+
+    def test_a_posting_is_traded_amended_listed_and_cancelled(self) -> None:
+        bought = self.trader.submit(Order(self.bond, Side.BUY, 100, 30), wait=Stage.CONFIRMATION).result()
+        self.assertEqual(bought.stage, Stage.CONFIRMATION)
+        self.assertEqual([(fill.price, fill.quantity, fill.side) for fill in bought.fills], [(99.5, 30, Side.BUY)])
+
+        self.assertEqual(self.dealer.amend(self.bond, self.offer_id, price=Decimal("99.00000001")).type, "AMENDED")
+        self.assertEqual(self.dealer.get_book(self.bond).offers[0].price, Decimal("99.00000001"))
+        self.assertEqual([request.request_id for request in self.dealer.list_open_requests(self.bond)], [self.offer_id])
+        self.assertEqual(self.trader.list_open_requests(self.bond), [])
+
+        cancelled = self.dealer.cancel(self.bond, self.offer_id)
+        self.assertEqual((cancelled.type, cancelled.other_reports[-1].filled_quantity), ("CANCELLED", 30))
+        wait_for_offers(self.trader, self.bond, 0)
+
+    def test_a_mass_cancel_ends_a_resting_order(self) -> None:
+        with self.trader.stream_fills(all_reports=True) as stream:
+            resting = self.trader.sell(self.bond, 101, 5, TimeInForce.DAY)
+            self.assertEqual(resting.type, "RESTING")
+            self.trader.cancel_all(self.bond)
+
+            cancelled = next(report for batch in stream for report in batch.other_reports if report.type == "CANCELLED")
+        self.assertEqual(cancelled.target_request_id, resting.request_id)
+
+    def test_a_resent_request_repeats_its_outcome_and_can_be_resolved(self) -> None:
+        request_id = self.trader.generate_request_id()
+        order = Order(self.bond, Side.BUY, 100, 7, request_id=request_id)
+        first = self.trader.submit(order).result()
+
+        self.assertEqual(self.trader.submit(order, resend=True).result().fills, first.fills)
+        self.assertEqual(self.trader.resolve_request(self.bond, request_id), mulberry.Resolution(True, first.fills))
+        self.assertFalse(self.trader.resolve_request(self.bond, self.trader.generate_request_id()).has_run)
+
+    def test_an_unread_stream_delays_no_request_and_resumes_at_another_site(self) -> None:
+        order_count = 15_000
+        with self.dealer.stream_fills() as stream:
+            start_token = next(stream).token
+            outcomes = []
+            for _ in range(order_count // 100):
+                futures = [self.trader.submit(Order(self.bond, Side.BUY, 100, 1)) for _ in range(100)]
+                outcomes += [future.result() for future in futures]
+            self.dealer.cancel(self.bond, self.offer_id)
+            first_fills, token = read_fills(stream, self.bond, 1)
+        expected_ids = [fill.fill_id for outcome in outcomes for fill in outcome.fills]
+        self.assertEqual(len(expected_ids), order_count)
+        self.assertNotEqual(token, start_token)
+
+        with mulberry.connect("bank", site="c") as session, session.stream_fills(token) as stream:
+            later_fills, _ = read_fills(stream, self.bond, order_count - len(first_fills))
+        self.assertLess(len(first_fills), order_count)
+        self.assertEqual([fill.fill_id for fill in first_fills + later_fills], expected_ids)
+
+    def test_a_stream_confirms_a_fill(self) -> None:
+        with self.trader.stream_fills() as stream:
+            fill_id = self.trader.buy(self.bond, 100, 1).fills[0].fill_id
+            self.assertFalse(next(batch for batch in stream if batch.confirms_fill(fill_id)).voids_fill(fill_id))
+
+    def test_a_read_times_out_and_a_close_ends_an_iteration(self) -> None:
+        stream = self.trader.watch_book(self.bond)
+        while stream.read_next(0.2) is not None:
+            pass
+        threading.Timer(0.1, stream.close).start()
+        self.assertEqual([book for book in stream if not book.offers], [])
+
+    def test_bad_input_is_rejected_with_its_cause(self) -> None:
+        for order, expected_reason in [
+            (Order("MISSING", Side.BUY, 1, 1), "UNKNOWN_INSTRUMENT"),
+            (Order(self.bond, Side.BUY, "0.000000001", 1), "INVALID_ARGUMENT"),
+            (Order(self.bond, Side.BUY, "NaN", 1), "INVALID_ARGUMENT"),
+            (Order(self.bond, Side.BUY, 1, 2**64), "INVALID_ARGUMENT"),
+            (Order(self.bond, Side.BUY, 1, 0), "INVALID_QUANTITY"),
+        ]:
+            with self.subTest(order), self.assertRaisesRegex(mulberry.RequestRejectedError, expected_reason):
+                self.trader.submit(order).result()
+        with self.assertRaisesRegex(mulberry.RequestRejectedError, "NOT_PERMITTED"):
+            self.trader.post(self.bond, Side.SELL, 1, 1)
+        with self.assertRaisesRegex(mulberry.RequestRejectedError, "must be positive"):
+            self.dealer.amend(self.bond, self.offer_id, price=99, quantity=0)
+        with self.assertRaisesRegex(mulberry.RequestRejectedError, "UNKNOWN_TARGET"):
+            self.dealer.cancel(self.bond, 1)
+        with self.assertRaisesRegex(TypeError, "float"):
+            self.trader.buy(self.bond, 99.5, 1)  # type: ignore[arg-type]
+        with self.assertRaisesRegex(mulberry.MulberryError, "INVALID_ARGUMENT"):
+            self.trader.stream_fills("not a token")
+        with self.assertRaises(mulberry.MulberryError) as failure:
+            mulberry.connect("fund", secret="another-secret-of-enough-length")
+        self.assertEqual(failure.exception.reason, "AUTHENTICATION_FAILED")
+
+    def test_a_dead_process_leaves_an_unknown_outcome_and_triggers_cancel_on_disconnect(self) -> None:
+        with mulberry.connect("cautious", cancel_on_disconnect=0.1) as session:
+            session.post(self.bond, Side.SELL, 101, 10)
+            wait_for_offers(self.trader, self.bond, 90_010)
+            process = session._process._process
+            process.send_signal(signal.SIGSTOP)
+            os.waitid(os.P_PID, process.pid, os.WSTOPPED)
+            unanswered = session.submit(mulberry.Post(self.bond, Side.SELL, 102, 1, request_id=7))
+            process.kill()
+
+            with self.assertRaisesRegex(mulberry.OutcomeUnknownError, "request_id=7"):
+                unanswered.result()
+            with self.assertRaisesRegex(mulberry.MulberryError, "UNAVAILABLE"):
+                session.get_book(self.bond)
+        wait_for_offers(self.trader, self.bond, 90_000)
+
+    def test_the_command_answers_each_line_of_a_pipe(self) -> None:
+        order = {"method": "order", "instrument": self.bond, "side": "buy", "price": 99.5, "quantity": 2}
+        lines = ["{", json.dumps({"id": "typo", "time_in_froce": "fok"} | order), json.dumps({"id": 1} | order), "[]"]
+        command = [os.environ["MULBERRY_LAUNCHER"], "session", "--json", "--account", "fund"]
+
+        output = subprocess.run(command, input="\n".join(lines), capture_output=True, text=True, check=True).stdout
+
+        logon, *answers = map(json.loads, output.splitlines())
+        self.assertEqual(logon["logon"]["role"], "TRADER")
+        errors = [(answer["id"], answer["error"]["reason"]) for answer in answers if "error" in answer]
+        expected_errors = [(None, "MALFORMED_MESSAGE"), ("typo", "INVALID_ARGUMENT"), (None, "INVALID_ARGUMENT")]
+        self.assertEqual(errors, expected_errors)
+        self.assertEqual([answer["result"]["type"] for answer in answers if answer["id"] == 1], ["FILL"])
+
+    def test_the_example_buys(self) -> None:
+        output = subprocess.check_output([sys.executable, EXAMPLE_PATH, "fund", self.bond, "25"], text=True)
+        self.assertIn("filled 25 at 99.5", output)
+
+
+class FillBatchTest(unittest.TestCase):
+    def test_a_boundary_concerns_only_its_own_log_and_incarnation(self) -> None:
+        batch = FillBatch((), (), "", confirmed_through=("a0-1-10",), lost_after=("b0-1-10",), unreachable_sites=())
+        fill_ids = ["a0-1-9", "a0-1-10", "a0-1-11", "a0-11-9", "b0-1-10", "b0-1-11", "b1-1-11"]
+
+        self.assertEqual(list(filter(batch.confirms_fill, fill_ids)), ["a0-1-9", "a0-1-10"])
+        self.assertEqual(list(filter(batch.voids_fill, fill_ids)), ["b0-1-11"])
