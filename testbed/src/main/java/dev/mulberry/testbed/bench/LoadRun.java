@@ -43,6 +43,9 @@ import org.jspecify.annotations.Nullable;
 final class LoadRun {
     private static final Duration OPEN_DELAY = Duration.ofMillis(500);
 
+    /** Outlasts the logons. The client library treats an id from the clock that precedes its session as a resend. */
+    private static final Duration REQUEST_ID_LEAD = Duration.ofMinutes(10);
+
     /** Sites park the quota of a new posting after two idle seconds, and that work belongs to the set-up. */
     private static final Duration IDLE_TIME = Duration.ofSeconds(3);
 
@@ -152,10 +155,12 @@ final class LoadRun {
         requireReplicated("the existing history");
         startCursors = convergence.getCommonCursors();
         // One of several generators cannot tell an earlier run from the set-up of another generator.
-        boolean isUnused =
-                options.partition().count() == 1 && startCursors.stream().allMatch(Cursor.START::equals);
-        Instant runInstant = Objects.requireNonNullElseGet(options.openInstant(), Instant::now);
-        return provisioner.readMapping(schedule, isUnused ? 0 : ChronoUnit.MICROS.between(Instant.EPOCH, runInstant));
+        boolean isUnused = target instanceof LocalTarget
+                || (options.partition().count() == 1 && startCursors.stream().allMatch(Cursor.START::equals));
+        Instant firstIdInstant = Objects.requireNonNullElseGet(options.openInstant(), Instant::now)
+                .plus(REQUEST_ID_LEAD);
+        return provisioner.readMapping(
+                schedule, isUnused ? 0 : ChronoUnit.MICROS.between(Instant.EPOCH, firstIdInstant));
     }
 
     private void sendSetUp(LoadGenerator generator, VenueMapping mapping) throws IOException, InterruptedException {

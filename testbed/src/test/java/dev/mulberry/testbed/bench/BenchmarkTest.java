@@ -42,6 +42,7 @@ class BenchmarkTest {
                 .readTree(outputDirectory.resolve("report.json").toFile());
         assertThat(report.hasViolations()).as(report.formatSummary()).isFalse();
         assertThat(json.get("unanswered_count").asLong()).isZero();
+        assertThat(json.get("request_id_offset").asLong()).isZero();
         assertThat(json.get("filled_order_count").asLong()).isPositive();
         assertThat(json.get("history_digests")).hasSize(3).containsOnly(json.at("/history_digests/a"));
         try (RunRecord record = RecordFiles.readRecord(List.of(outputDirectory))) {
