@@ -48,6 +48,7 @@ describes its own time. The [manual](../README.md#documentation) describes today
 | [How does reference data spread?](decisions/control-plane.md) | As a set of changes with random ids, copied in log order | Yes |
 | [When are two closes one?](decisions/close-ids.md) | When they have one id | Yes |
 | [Who opens and closes the venue?](decisions/trading-day.md) | Each site, by its reference time | Yes |
+| [What survives the loss of every site?](decisions/backup-and-restore.md) | The stable history of a backup. All quota goes into doubt | Yes |
 | [How is a site without a control majority halted?](decisions/control-lease.md) | Its shards halt themselves when a lease ends | Yes |
 | [Who made a change?](decisions/change-record.md) | A trailer on each change says so | Yes |
 | [How is a replaced site told from its predecessor?](decisions/site-identity.md) | An identity on disk, checked in the handshake | Yes |

@@ -720,4 +720,20 @@
     <field name="last" id="2" type="BooleanType" description="Whether this is the last chunk"/>
     <data name="body" id="3" type="varBytes"/>
   </sbe:message>
+
+  <!-- Operator: asks for one page of an origin log, archived events included. It serves backups. -->
+  <sbe:message name="LogQuery" id="80" sinceVersion="5">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="shard" id="2" type="uint8"/>
+    <field name="origin" id="3" type="uint8"/>
+    <field name="fromIndex" id="4" type="int64"/>
+    <field name="toIndex" id="5" type="int64"/>
+  </sbe:message>
+
+  <!-- Gateway: consecutive events in the nodes' own encoding, or none if the log ends before fromIndex. -->
+  <sbe:message name="LogPage" id="81" sinceVersion="5">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="lastHash" id="2" type="int64" description="The log's running hash at the last event"/>
+    <data name="events" id="3" type="varBytes"/>
+  </sbe:message>
 </sbe:messageSchema>

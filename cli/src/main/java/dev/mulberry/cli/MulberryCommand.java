@@ -48,6 +48,8 @@ import picocli.CommandLine.ScopeType;
             TradesCommand.class,
             HistoryCommand.class,
             AuditCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             StatusCommand.class,
             InstrumentsCommand.class,
             AccountsCommand.class,

@@ -8,6 +8,7 @@ import dev.mulberry.server.config.NodeConfiguration;
 import dev.mulberry.server.deployment.DeploymentFiles;
 import dev.mulberry.server.os.Posix;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -71,10 +72,27 @@ final class NodeCommand implements Callable<Integer> {
                             description =
                                     "For a replacement site, the number that `site join` printed. A new cluster has 0.")
                     @Nullable
-                    Integer incarnation)
+                    Integer incarnation,
+            @Option(
+                            names = "--from",
+                            paramLabel = "DIR",
+                            description =
+                                    "After the loss of every site, the backup that `mulberry restore` has prepared.")
+                    @Nullable
+                    Path backupDirectory)
             throws IOException {
         ClusterConfiguration cluster = target.readCluster();
         NodeConfiguration node = target.getNode(cluster);
+        if (backupDirectory != null) {
+            if (incarnation != null) {
+                throw new IllegalArgumentException(
+                        "--from takes the incarnation from the backup; leave out --incarnation");
+            }
+            new ServerProcess(cluster.file(), node.getName())
+                    .bootstrapNode(BackupFiles.openBackup(backupDirectory), BackupFiles.createReplayExecutor());
+            System.out.println("Restored node " + node.getName() + " in " + node.dataDirectory());
+            return;
+        }
         if (incarnation != null
                 && (incarnation < 0 || (incarnation > 0 && cluster.topology().getSiteCount() == 1))) {
             throw new IllegalArgumentException(

@@ -3,25 +3,21 @@ package dev.mulberry.cli;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.server.config.ClusterConfiguration;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that name a cluster and one of its sites. */
 final class SiteSelection {
-    @Option(
-            names = "--config",
-            paramLabel = "FILE",
-            defaultValue = "${env:MULBERRY_CONFIG:-.mulberry/cluster/cluster.toml}",
-            description = "The cluster file, also from MULBERRY_CONFIG. Default: ${DEFAULT-VALUE}.")
-    private Path clusterFile = Path.of("");
+    @Mixin
+    private ClusterFileOption clusterFile = new ClusterFileOption();
 
     @Option(names = "--site", paramLabel = "SITE", description = "The site to connect to. Default: ${DEFAULT-VALUE}.")
     private String siteName = "a";
 
     ClusterConfiguration readCluster() {
-        return ClusterConfiguration.read(clusterFile);
+        return clusterFile.readCluster();
     }
 
     int getSite() {

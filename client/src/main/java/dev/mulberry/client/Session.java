@@ -22,6 +22,7 @@ import dev.mulberry.client.model.Request;
 import dev.mulberry.client.model.Resolution;
 import dev.mulberry.client.report.Reports;
 import dev.mulberry.client.session.Connector;
+import dev.mulberry.client.session.LogQuery;
 import dev.mulberry.client.session.MovePolicy;
 import dev.mulberry.client.session.Queries;
 import dev.mulberry.client.session.Query;
@@ -29,6 +30,7 @@ import dev.mulberry.client.session.ResumeToken;
 import dev.mulberry.client.session.SessionCore;
 import dev.mulberry.client.session.TargetResolver;
 import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.RawLogPage;
 import dev.mulberry.protocol.Reason;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -305,6 +307,11 @@ public final class Session implements AutoCloseable {
     /** Reads the digest of a shard's stable history through {@code throughTimestamp}, or through its frontier if 0. */
     public CompletableFuture<HistoryDigest> getDigest(int shard, long throughTimestamp) {
         return sendQuery(Queries.readDigest(shard, throughTimestamp));
+    }
+
+    /** Reads one page of an origin log for a backup. Only an operator may. */
+    public CompletableFuture<RawLogPage> readLog(int shard, int origin, long fromIndex, long toIndex) {
+        return sendQuery(new LogQuery(shard, origin, fromIndex, toIndex));
     }
 
     /** Follows the stable history of all shards after {@code start}. An operator receives every account's events. */

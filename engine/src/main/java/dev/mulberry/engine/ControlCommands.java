@@ -273,7 +273,9 @@ final class ControlCommands {
     }
 
     private void applyJoin(JoinSiteCommandDecoder command) {
-        if (isSiteOfThree(command.site())) {
+        // A cluster of one site joins only in a restore.
+        if (isSiteOfThree(command.site())
+                || (command.site() == 0 && controls.getRulesVersion() >= HistoryReplayer.FIRST_RULES_VERSION)) {
             state.membership().orderJoin(command.site(), command.incarnation());
         }
     }

@@ -122,7 +122,7 @@ public final class Node {
             Topology topology,
             NodeSettings settings)
             throws IOException {
-        ReplicaStorage.bootstrap(fileSystem, continuity, nodeId, identity, topology, settings.logBytes());
+        ReplicaStorage.bootstrap(fileSystem, continuity, nodeId, identity, topology, settings.logBytes(), () -> {});
         if (identity.incarnation() == 0) {
             // A replacement site learns the version from the others.
             RulesVersionFile.writeVersion(fileSystem, RulesVersionFile.BOOTSTRAPPED);

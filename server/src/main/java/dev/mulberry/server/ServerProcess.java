@@ -3,6 +3,9 @@ package dev.mulberry.server;
 import dev.mulberry.clock.TimeSource;
 import dev.mulberry.node.Node;
 import dev.mulberry.node.NodeConfig;
+import dev.mulberry.node.backup.BackupDirectory;
+import dev.mulberry.node.backup.RestoredNode;
+import dev.mulberry.node.backup.ShardExecutor;
 import dev.mulberry.node.identity.SiteIdentity;
 import dev.mulberry.node.recovery.ContinuityRecord;
 import dev.mulberry.node.reference.SecretHash;
@@ -132,6 +135,20 @@ public final class ServerProcess {
                     identity,
                     cluster.topology(),
                     configuration.resources().getNodeSettings());
+        }
+        bootstrapped = true;
+    }
+
+    /** Fills the node's empty data directory from a backup that ends with a restore. */
+    public void bootstrapNode(BackupDirectory backup, ShardExecutor executor) throws IOException {
+        RestoredNode node = new RestoredNode(
+                backup,
+                configuration.nodeId(),
+                cluster.topology(),
+                configuration.resources().getNodeSettings());
+        try (var _ = DataDirectory.lockDirectory(cluster, configuration);
+                RecordFile continuity = runtimeDirectory.openRecord(cluster, configuration)) {
+            node.bootstrapNode(new LocalFileSystem(configuration.dataDirectory()), continuity.getRecord(), executor);
         }
         bootstrapped = true;
     }

@@ -133,7 +133,7 @@ public final class RangeSelector {
                 .map(this::readFrontier)
                 .min(Comparator.comparingLong(HistoryDigest::throughTimestamp))
                 .orElseThrow();
-        return "nothing was exported: after " + timeout.toSeconds() + " s, the stable history of "
+        return "nothing was written: after " + timeout.toSeconds() + " s, the stable history of "
                 + pendingShards.size() + " of " + shardCount
                 + " shards is not known to hold " + expectation + ". The frontier of shard " + oldest.shard() + " is "
                 + (oldest.throughTimestamp() == 0

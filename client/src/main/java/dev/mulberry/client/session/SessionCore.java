@@ -19,6 +19,7 @@ import dev.mulberry.protocol.HistoryPageDecoder;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.InstrumentListDecoder;
 import dev.mulberry.protocol.LogClosedDecoder;
+import dev.mulberry.protocol.LogPageDecoder;
 import dev.mulberry.protocol.MassCancelAcceptedDecoder;
 import dev.mulberry.protocol.OpenRequestPageDecoder;
 import dev.mulberry.protocol.OperatorResponseDecoder;
@@ -489,6 +490,7 @@ public final class SessionCore {
                 }
                 case BookDecoder.TEMPLATE_ID,
                         DigestDecoder.TEMPLATE_ID,
+                        LogPageDecoder.TEMPLATE_ID,
                         HistoryPageDecoder.TEMPLATE_ID,
                         InstrumentListDecoder.TEMPLATE_ID,
                         OpenRequestPageDecoder.TEMPLATE_ID,

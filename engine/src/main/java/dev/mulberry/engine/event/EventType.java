@@ -213,6 +213,8 @@ public enum EventType {
     PRE_OPEN_STARTED(80),
     /** The origin has opened, or refuses postings again. */
     PRE_OPEN_ENDED(81),
+    /** Every site was lost. Their logs end at these indexes, all quota goes into doubt, and each continues as INCARNATION. */
+    VENUE_RESTORED(82, INDEX_A, INDEX_B, INDEX_C, INCARNATION),
     /** Stands for the SITE_JOINED event of the third site, which was lost without one. Its reserve goes into doubt. */
     PROXY_JOIN_VOTE(32, SITE, INCARNATION);
 

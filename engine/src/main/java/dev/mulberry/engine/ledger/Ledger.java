@@ -89,6 +89,7 @@ final class Ledger {
             case SITE_JOINED ->
                 state.membership().applyJoinVote(origin, event.getInt(EventField.SITE), event.getTimestamp());
             case PROXY_JOIN_VOTE -> applyProxyJoinVote(origin, event);
+            case VENUE_RESTORED -> applyRestore(event);
             case ORDER_QUEUED,
                     ORDER_RESTING,
                     ORDER_EXPIRED,
@@ -116,6 +117,19 @@ final class Ledger {
                 fill.get(EventField.POSTING_REQUEST_ID),
                 fill.getInt(EventField.POSTING_SITE));
         escrow.applyFill(posting, origin, fill.get(EventField.QUANTITY));
+    }
+
+    private void applyRestore(Event restored) {
+        for (int site = 0; site < state.settings().siteCount(); site++) {
+            state.membership()
+                    .applyRestore(
+                            site,
+                            restored.get(EventField.getIndexField(site)),
+                            restored.getInt(EventField.INCARNATION),
+                            restored.getTimestamp());
+        }
+        reserves.applyRestore();
+        pending.queueInheritedAmends();
     }
 
     private void applyProxyJoinVote(int origin, Event vote) {

@@ -139,6 +139,23 @@ public final class Reserves {
      * assumes the outcome under which it could spend the most, and its share then goes into doubt.
      */
     void applyClosure(int closedSite) {
+        settleEpochs();
+        custodians.set(closedSite, HAS_PARKED, 0);
+        escrow.beginTransition(closedSite, Transitions.KIND_CLOSURE);
+    }
+
+    /** Closes every log. After the backup the sites may have released any reserve, so none is reclaimed. */
+    void applyRestore() {
+        settleEpochs();
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            escrow.beginTransition(site, Transitions.KIND_RESERVE_RELEASE);
+        }
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            applyClosure(site);
+        }
+    }
+
+    private void settleEpochs() {
         for (int custodian = 0; custodian < MAX_SITE_COUNT; custodian++) {
             if (countVotes(custodian) == 2) {
                 fenceCustodian(custodian);
@@ -147,8 +164,6 @@ public final class Reserves {
                 clearVotes(custodian);
             }
         }
-        custodians.set(closedSite, HAS_PARKED, 0);
-        escrow.beginTransition(closedSite, Transitions.KIND_CLOSURE);
     }
 
     /** Until it votes for a join, {@code lostSite} needs no peer to release its reserve, so it may have sold all of it. */

@@ -114,9 +114,10 @@ public final class Membership {
     }
 
     public int getIncarnationAt(int origin, long index) {
-        int incarnation = 0;
-        while (getCutoffIndex(origin, incarnation) < index) {
-            incarnation++;
+        // From the newest, which has nearly every event that is asked for.
+        int incarnation = getIncarnation(origin) + (isClosed(origin) ? 1 : 0);
+        while (incarnation > 0 && cutoffsByIncarnation.get(incarnation - 1, origin) >= index) {
+            incarnation--;
         }
         return incarnation;
     }
@@ -188,6 +189,19 @@ public final class Membership {
             setValue(site, RETIRE_VOTERS, Sites.EMPTY_SET);
             setValue(site, JOIN_VOTERS, Sites.EMPTY_SET);
         }
+    }
+
+    /** Applies a VENUE_RESTORED event to {@code site}: every earlier incarnation ends at {@code cutoffIndex}. */
+    public void applyRestore(int site, long cutoffIndex, int incarnation, long timestamp) {
+        for (int ended = getIncarnation(site); ended < incarnation; ended++) {
+            cutoffsByIncarnation.set(ended, site, cutoffIndex);
+        }
+        raiseValue(site, RETIRED_INCARNATION_COUNT, incarnation);
+        raiseValue(site, ADMITTED_INCARNATION, incarnation);
+        setValue(site, JOIN_TIMESTAMP, timestamp);
+        setValue(site, INCARNATION, incarnation);
+        setValue(site, RETIRE_VOTERS, Sites.EMPTY_SET);
+        setValue(site, JOIN_VOTERS, Sites.EMPTY_SET);
     }
 
     private boolean awaitsJoinVote(int site, int voter) {

@@ -8,6 +8,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.LongHashSet;
@@ -72,19 +73,26 @@ final class ControlGroup implements ReplicatedStateMachine {
     @Override
     public Snapshot captureSnapshot() {
         List<Change> changes = List.copyOf(log.getChanges());
-        return output -> {
-            DataOutputStream data = new DataOutputStream(output);
-            data.writeInt(SNAPSHOT_FORMAT_VERSION);
-            data.writeInt(changes.size());
-            for (Change change : changes) {
-                data.writeInt(change.getBuffer().capacity());
-                data.write(change.getBuffer().byteArray());
-            }
-        };
+        return output -> writeChanges(changes, output);
+    }
+
+    static void writeChanges(List<Change> changes, OutputStream output) throws IOException {
+        DataOutputStream data = new DataOutputStream(output);
+        data.writeInt(SNAPSHOT_FORMAT_VERSION);
+        data.writeInt(changes.size());
+        for (Change change : changes) {
+            data.writeInt(change.getBuffer().capacity());
+            data.write(change.getBuffer().byteArray());
+        }
     }
 
     @Override
     public Runnable readSnapshot(InputStream input) throws IOException {
+        ChangeLog restored = readChanges(input);
+        return () -> log = restored;
+    }
+
+    static ChangeLog readChanges(InputStream input) throws IOException {
         DataInputStream data = new DataInputStream(input);
         int version = data.readInt();
         if (version != SNAPSHOT_FORMAT_VERSION) {
@@ -97,7 +105,7 @@ final class ControlGroup implements ReplicatedStateMachine {
             data.readFully(bytes);
             restored.appendChange(new Change(bytes));
         }
-        return () -> log = restored;
+        return restored;
     }
 
     @Override

@@ -18,13 +18,18 @@ public final class ControlJson {
     private ControlJson() {}
 
     static byte[] encodeValue(Object value) {
+        byte[] json = encodeLargeValue(value);
+        if (json.length > Protocol.MAX_OPERATOR_BODY_BYTES) {
+            throw new CommandException(
+                    "the result has " + json.length + " bytes; the limit is " + Protocol.MAX_OPERATOR_BODY_BYTES);
+        }
+        return json;
+    }
+
+    /** Encodes a value that is no command's result, and so has no limit. */
+    public static byte[] encodeLargeValue(Object value) {
         try {
-            byte[] json = MAPPER.writeValueAsBytes(value);
-            if (json.length > Protocol.MAX_OPERATOR_BODY_BYTES) {
-                throw new CommandException(
-                        "the result has " + json.length + " bytes; the limit is " + Protocol.MAX_OPERATOR_BODY_BYTES);
-            }
-            return json;
+            return MAPPER.writeValueAsBytes(value);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -97,6 +97,7 @@ public final class ControlLoop implements Loop {
                         state.getLog(),
                         node.getReferenceData(),
                         rows.getFirst().getNumber(0, "first index", Integer.MAX_VALUE, 0)));
+        ChangeHistory.registerCommand(this, node, state.getLog());
         AccountCommands.registerCommands(this, node);
         InstrumentCommands.registerCommands(this, node);
         VenueCommands.registerCommands(this, node);

@@ -6,8 +6,7 @@ import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.storage.RunningHash;
-import java.nio.ByteOrder;
-import org.agrona.concurrent.UnsafeBuffer;
+import dev.mulberry.storage.history.IndexAndHash;
 
 /**
  * Computes the digest of the stable history up to a timestamp. The merge order is a function of the events, so each
@@ -84,10 +83,7 @@ final class DigestRead {
                 step.sendReadFailure(queryId, Reason.UNAVAILABLE);
                 return;
             }
-            UnsafeBuffer words = new UnsafeBuffer(new byte[2 * Long.BYTES]);
-            words.putLong(0, index, ByteOrder.LITTLE_ENDIAN);
-            words.putLong(Long.BYTES, runningHash.getAsLong(), ByteOrder.LITTLE_ENDIAN);
-            digest = RunningHash.extend(digest, words, 0, words.capacity());
+            digest = new IndexAndHash(index, runningHash.getAsLong()).extendDigest(digest);
             readOrigin(origin + 1);
         });
     }

@@ -15,6 +15,7 @@ import dev.mulberry.protocol.FrameReader;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.HistoryQueryDecoder;
 import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.protocol.LogQueryDecoder;
 import dev.mulberry.protocol.MessageBounds;
 import dev.mulberry.protocol.OpenRequestQueryDecoder;
 import dev.mulberry.protocol.OperatorCancelDecoder;
@@ -138,6 +139,11 @@ final class QueryServer {
                         OpenRequestRead.ROWS_PER_STEP,
                         () -> new OpenRequestRead(history, reads, step).cancelRequest(cancel));
             }
+            case LogQueryDecoder.TEMPLATE_ID ->
+                queueRead(
+                        step,
+                        countPageRows(),
+                        new LogPageRead(history, step, frame.decode(new LogQueryDecoder()))::start);
             case DigestQueryDecoder.TEMPLATE_ID ->
                 queueRead(
                         step,

@@ -22,6 +22,7 @@ import dev.mulberry.protocol.HeartbeatDecoder;
 import dev.mulberry.protocol.HistoryQueryDecoder;
 import dev.mulberry.protocol.InstrumentQueryDecoder;
 import dev.mulberry.protocol.LimitReportsDecoder;
+import dev.mulberry.protocol.LogQueryDecoder;
 import dev.mulberry.protocol.LogonDecoder;
 import dev.mulberry.protocol.LogoutDecoder;
 import dev.mulberry.protocol.MalformedFrameException;
@@ -261,6 +262,7 @@ public final class GatewayLoop implements ClientAcceptor {
                 case QuotaQueryDecoder.TEMPLATE_ID -> queries.onQuotaQuery(session, frame);
                 case HistoryQueryDecoder.TEMPLATE_ID -> queries.onHistoryQuery(session, frame);
                 case DigestQueryDecoder.TEMPLATE_ID -> queries.onDigestQuery(session, frame);
+                case LogQueryDecoder.TEMPLATE_ID -> queries.onLogQuery(session, frame);
                 case TradeQueryDecoder.TEMPLATE_ID -> queries.onTradeQuery(session, frame);
                 case OpenRequestQueryDecoder.TEMPLATE_ID -> queries.onOpenRequestQuery(session, frame);
                 case OperatorCancelDecoder.TEMPLATE_ID -> queries.onOperatorCancel(session, frame);

@@ -19,6 +19,7 @@ import dev.mulberry.protocol.InstrumentListEncoder;
 import dev.mulberry.protocol.InstrumentQueryDecoder;
 import dev.mulberry.protocol.InstrumentRules;
 import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.protocol.LogQueryDecoder;
 import dev.mulberry.protocol.MessageHeaderDecoder;
 import dev.mulberry.protocol.MessageHeaderEncoder;
 import dev.mulberry.protocol.OpenRequestQueryDecoder;
@@ -194,6 +195,19 @@ final class QueryHandler {
         }
         new Call(session, cancel, cancel.queryId(), Cursor.of(cancel::cursor))
                 .routeByInstrument(cancel.instrumentId(), rejection);
+    }
+
+    void onLogQuery(Session session, Frame frame) {
+        LogQueryDecoder query = frame.decode(new LogQueryDecoder());
+        int siteCount = context.getNode().getTopology().getSiteCount();
+        Rejection rejection = session.getAccount().role() != AccountRole.OPERATOR
+                ? new Rejection(Reason.NOT_PERMITTED, "only an operator can take a backup")
+                : selectFirst(
+                        checkArgument("origin", query.origin(), 0, siteCount - 1L),
+                        selectFirst(
+                                checkArgument("fromIndex", query.fromIndex(), 1, Long.MAX_VALUE - 1),
+                                checkArgument("toIndex", query.toIndex(), query.fromIndex(), Long.MAX_VALUE - 1)));
+        new Call(session, query, query.queryId(), new Cursor()).routeToShard(query.shard(), rejection);
     }
 
     void onDigestQuery(Session session, Frame frame) {

@@ -1,6 +1,5 @@
 package dev.mulberry.node.replica;
 
-import dev.mulberry.engine.event.HistoryPacker;
 import dev.mulberry.node.replica.TransferMessage.ArchiveRequest;
 import dev.mulberry.node.replica.TransferMessage.HistoryData;
 import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
@@ -74,10 +73,7 @@ final class ReplicaHistory {
         this.replica = replica;
         this.fileSystem = host.getStorage().getFileSystem();
         this.executor = host.getHistoryExecutor();
-        this.settings = HistorySettings.DEFAULT
-                .withEncoding(
-                        new HistoryPacker(), host.getNodeContext().getSettings().compressHistory())
-                .scaleDown(host.getNodeContext().getSettings().bufferScale());
+        this.settings = host.getNodeContext().getSettings().createHistorySettings();
         this.archive = host.getArchive();
         this.fetcher = new HistoryFetcher(replica, host.getNodeContext());
         this.requiredIndexes = new long[positions.size()];

@@ -6,6 +6,7 @@ import dev.mulberry.node.recovery.ContinuityRecord;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.raft.RaftGroup;
+import dev.mulberry.storage.BackgroundExecutor;
 import dev.mulberry.storage.FileSystem;
 import dev.mulberry.storage.snapshot.SnapshotStore;
 import dev.mulberry.storage.wal.RecordHandler;
@@ -45,14 +46,16 @@ public final class ReplicaStorage {
         this.snapshots = new SnapshotStore(fileSystem);
     }
 
-    /** Writes the first configuration of each group that {@code nodeId} starts in. Only cluster creation calls it. */
+    /** Writes the first configuration of each group that {@code nodeId} starts in. Only cluster creation calls it.
+     * @param stateWriter writes the snapshots of a restore, once the directory is known to be empty */
     public static void bootstrap(
             FileSystem fileSystem,
             ContinuityRecord continuity,
             int nodeId,
             SiteIdentity identity,
             Topology topology,
-            long logBytes)
+            long logBytes,
+            BackgroundExecutor.Action stateWriter)
             throws IOException {
         if (!new SnapshotStore(fileSystem).listPaths().isEmpty()) {
             throw new IllegalStateException("cannot bootstrap node " + NodeId.formatName(nodeId)
@@ -64,6 +67,7 @@ public final class ReplicaStorage {
         };
         try (WriteAheadLog log = WriteAheadLog.open(fileSystem, logBytes, rejectRecord)) {
             SiteIdentityFile.writeIdentity(fileSystem, identity);
+            stateWriter.run();
             WalAppender appender = log.createAppender(() -> {});
             for (int group : topology.getGroups()) {
                 int[] voters = topology.getInitialVoters(NodeId.getSite(nodeId), group);

@@ -1,5 +1,8 @@
 package dev.mulberry.node.runtime;
 
+import dev.mulberry.engine.event.HistoryPacker;
+import dev.mulberry.engine.settings.EngineSettings;
+import dev.mulberry.storage.history.HistorySettings;
 import java.time.Duration;
 
 /**
@@ -47,6 +50,23 @@ public record NodeSettings(
 
     public NodeSettings(int shardLoopCount, int gatewayLoopCount, long logBytes, int bufferScale) {
         this(shardLoopCount, gatewayLoopCount, logBytes, bufferScale, Duration.ZERO, false);
+    }
+
+    public EngineSettings createEngineSettings(int site, int siteCount) {
+        EngineSettings defaults = EngineSettings.createDefault(site, siteCount);
+        return new EngineSettings(
+                site,
+                siteCount,
+                scaleSize(defaults.minRetainedRequests(), 8),
+                Integer.highestOneBit(scaleSize(defaults.maxRetainedRequests(), 128)),
+                defaults.requestRetentionNanos(),
+                scaleSize(defaults.maxLiveRows(), 256));
+    }
+
+    public HistorySettings createHistorySettings() {
+        return HistorySettings.DEFAULT
+                .withEncoding(new HistoryPacker(), compressHistory)
+                .scaleDown(bufferScale);
     }
 
     /** Returns {@code productionSize} divided by {@link #bufferScale}, and at least {@code minimumSize}. */

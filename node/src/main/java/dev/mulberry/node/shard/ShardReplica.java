@@ -14,7 +14,6 @@ import dev.mulberry.node.retention.HistoryRetention;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeContext;
-import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.raft.RaftGroup;
 import dev.mulberry.storage.history.HistoryEvent;
@@ -61,7 +60,8 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
         this.shardId = shardId;
         this.node = node;
         this.loop = loop;
-        this.engineSettings = createEngineSettings(node);
+        this.engineSettings = node.getSettings()
+                .createEngineSettings(node.getSite(), node.getTopology().getSiteCount());
         setEngine(new ShardEngine(engineSettings, this));
         this.replica = host.openReplica(shardId, this);
         this.proposer = new EntryProposer(replica, node, loop.getTimeSource());
@@ -358,18 +358,5 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
         return isLeader()
                 ? Math.min(proposer.getDeadlineNanos(engine.getNextDeadlineNanos(), nowNanos), nextLeaderPollNanos)
                 : Loop.NO_DEADLINE;
-    }
-
-    private static EngineSettings createEngineSettings(NodeContext node) {
-        EngineSettings defaults =
-                EngineSettings.createDefault(node.getSite(), node.getTopology().getSiteCount());
-        NodeSettings settings = node.getSettings();
-        return new EngineSettings(
-                defaults.site(),
-                defaults.siteCount(),
-                settings.scaleSize(defaults.minRetainedRequests(), 8),
-                Integer.highestOneBit(settings.scaleSize(defaults.maxRetainedRequests(), 128)),
-                defaults.requestRetentionNanos(),
-                settings.scaleSize(defaults.maxLiveRows(), 256));
     }
 }

@@ -40,7 +40,8 @@ class SiteIdentityFileTest {
                 nodeId,
                 SiteIdentity.ofIncarnation(2),
                 new Topology(1, 1, 1, List.of(nodeId)),
-                1 << 16);
+                1 << 16,
+                () -> {});
 
         assertThat(SiteIdentityFile.loadIdentity(disk)).isEqualTo(SiteIdentity.ofIncarnation(2));
         assertThat(FOREIGN_PATHS).allMatch(disk::exists);

@@ -246,9 +246,9 @@ public final class Checkers {
             massCancelModel.recordApplication(getViewKey(), committed);
             massCancelChecker.checkCommit(getViewKey(), committed);
             disconnectChecker.checkCommit(getViewKey(), committed);
+            TradingDayChecker.checkCommit(committed, shard, () -> requestChecker.isPosting(committed.event()));
             operatorChangeChecker.checkCommit(getViewKey(), committed, shard, scheduler.getWallNanos());
             escrowChecker.checkCommit(committed);
-            TradingDayChecker.checkCommit(committed, shard, () -> requestChecker.isPosting(committed.event()));
             deadlineChecker.checkCommit(
                     committed,
                     shard.getEngine().getRulesVersion(),

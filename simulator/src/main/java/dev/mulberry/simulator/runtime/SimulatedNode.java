@@ -2,6 +2,9 @@ package dev.mulberry.simulator.runtime;
 
 import dev.mulberry.node.Node;
 import dev.mulberry.node.NodeConfig;
+import dev.mulberry.node.backup.BackupDirectory;
+import dev.mulberry.node.backup.RestoredNode;
+import dev.mulberry.node.backup.ShardExecutor;
 import dev.mulberry.node.control.ControlLoop;
 import dev.mulberry.node.identity.SiteIdentity;
 import dev.mulberry.node.placement.AttestCommand;
@@ -132,6 +135,18 @@ public final class SimulatedNode {
         cluster.getHostListener().onBootstrap(this);
         try {
             Node.bootstrap(disk, continuity, getId(), identity, config.topology(), config.settings());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Gives a stopped node the disk of a restored venue. */
+    public void bootstrapFromBackup(BackupDirectory backup) {
+        replaceDisk(new MemoryFileSystem());
+        provenance = new DiskProvenance();
+        try {
+            new RestoredNode(backup, getId(), config.topology(), config.settings())
+                    .bootstrapNode(disk, continuity, ShardExecutor.SEQUENTIAL);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

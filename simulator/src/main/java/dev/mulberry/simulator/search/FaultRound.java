@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Some seconds of random faults under load, followed by the heal and the final verification. */
-record FaultRound(Simulation simulation, RandomWorkload workload, RandomChoices choices) {
+record FaultRound(Simulation simulation, RandomWorkload workload, BackupWorkload backups, RandomChoices choices) {
     private static final int ROUNDS_PER_CONTROL_OUTAGE = 10;
     private static final int ROUNDS_PER_SCHEDULE = 5;
     private static final int MAX_BURST_REQUEST_COUNT = 300;
@@ -51,12 +51,14 @@ record FaultRound(Simulation simulation, RandomWorkload workload, RandomChoices 
         FaultGenerator faults = new FaultGenerator(simulation.getCluster(), choices, kinds);
         faults.start();
         simulation.runFor(phaseDuration);
+        backups.tryBackup(choices);
         if (siteLoss != null) {
             retireSite(siteLoss, diskFaults);
         } else if (random.nextInt(ROUNDS_PER_CONTROL_OUTAGE) == 0) {
             new ControlOutage(simulation, choices).runOutage();
         }
         simulation.runFor(phaseDuration);
+        backups.tryBackup(choices);
         faults.stop();
         restoreFaults.endRestores();
         workload.stop();

@@ -182,15 +182,17 @@ public record SeedRun(
         chooseDefaultSuspensionTimeout(simulation);
         ReportWorkload reports = connectReportReader(simulation, new RandomChoices(simulation));
         reports.start(workload::isRunning);
+        BackupWorkload backups = new BackupWorkload(simulation, seed);
         int roundCount = scheduler.getRandom().nextInt(5) == 0 ? 2 : 1;
         for (int round = 0; round < roundCount; round++) {
-            new FaultRound(simulation, workload, new RandomChoices(simulation)).runRound();
+            new FaultRound(simulation, workload, backups, new RandomChoices(simulation)).runRound();
         }
         lotSizeChecker.checkEvents(simulation.getCommittedLogs());
         repriceChecker.checkFills();
         subscriber.moveToAnySite();
         simulation.runUntilNone(() -> subscriber.findMissingEvent().or(reports::findUnfollowedTrade));
         reports.checkFinalLogs();
+        backups.restoreVenue();
     }
 
     /** The gateway refuses the workload's odd quantities, so most seeds keep lots of 1. */

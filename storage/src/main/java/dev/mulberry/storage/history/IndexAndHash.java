@@ -2,6 +2,8 @@ package dev.mulberry.storage.history;
 
 import dev.mulberry.storage.RunningHash;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** The end of a prefix of an origin log: the index of its last event, and the running hash there. */
 public record IndexAndHash(long index, long runningHash) {
@@ -12,6 +14,13 @@ public record IndexAndHash(long index, long runningHash) {
     public static final IndexAndHash UNKNOWN = new IndexAndHash(Long.MAX_VALUE, 0);
 
     static final int SIZE_BYTES = 2 * Long.BYTES;
+
+    /** Returns {@code digest} after this log. A shard's digest starts at {@link RunningHash#INITIAL}, and takes each origin in turn. */
+    public long extendDigest(long digest) {
+        ByteBuffer words = ByteBuffer.allocate(SIZE_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        encode(words);
+        return RunningHash.extend(digest, new UnsafeBuffer(words), 0, SIZE_BYTES);
+    }
 
     static IndexAndHash decode(ByteBuffer fields) {
         return new IndexAndHash(fields.getLong(), fields.getLong());
