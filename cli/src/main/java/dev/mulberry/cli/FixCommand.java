@@ -9,6 +9,7 @@ import dev.mulberry.server.AsyncLogStream;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.ScheduleFile;
 import dev.mulberry.server.deployment.NativeLibraries;
+import dev.mulberry.server.monitoring.MonitoringServer;
 import dev.mulberry.storage.file.DurableFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -81,6 +82,18 @@ final class FixCommand implements Callable<Integer> {
             description = "The time zone of --daily-reset, such as America/New_York. Default: UTC.")
     private @Nullable String timeZone;
 
+    @Option(
+            names = "--metrics-host",
+            paramLabel = "HOST",
+            description = "The address of --metrics-port. Default: ${DEFAULT-VALUE}.")
+    private String metricsHost = "127.0.0.1";
+
+    @Option(
+            names = "--metrics-port",
+            paramLabel = "PORT",
+            description = "Serve /metrics, /health/live and /health/ready. 0 picks a free port. Default: none.")
+    private @Nullable Integer metricsPort;
+
     @Override
     public Integer call() throws IOException {
         if (cancelOnDisconnectMillis < 0) {
@@ -102,7 +115,13 @@ final class FixCommand implements Callable<Integer> {
                 new FieldRules(priceUnit, currency),
                 dailyReset);
         AsyncLogStream.wrapStandardError();
-        try (FixGateway gateway = FixGateway.start(settings)) {
+        try (FixGateway gateway = FixGateway.start(settings);
+                MonitoringServer monitoring = metricsPort == null
+                        ? null
+                        : FixMonitoring.startServer(new InetSocketAddress(metricsHost, metricsPort), gateway)) {
+            if (monitoring != null) {
+                System.out.println("Serving metrics on " + metricsHost + ":" + monitoring.getPort());
+            }
             System.out.println("Accepting FIX 4.4 over TLS on " + host + ":"
                     + gateway.getListenAddress().getPort());
             gateway.awaitFailure();

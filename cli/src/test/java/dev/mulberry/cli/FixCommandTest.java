@@ -1,6 +1,7 @@
 package dev.mulberry.cli;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.mulberry.server.JavaCommand;
@@ -14,8 +15,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -39,7 +42,7 @@ class FixCommandTest {
             ClusterConfiguration cluster = createCluster(nodeListener.getLocalPort());
             Path hostsFile = Files.writeString(directory.resolve("hosts"), "127.0.0.2 localhost\n");
             Process gateway = startGateway(cluster, hostsFile);
-            try (Socket client = openSocket(cluster, readListenPort(gateway))) {
+            try (Socket client = openSocket(cluster, readPort(gateway, "Accepting FIX"))) {
                 Files.writeString(hostsFile, "127.0.0.1 localhost\n");
 
                 Message logon = new Message(LOGON.replace('|', '\u0001'), /* validate= */ false);
@@ -47,6 +50,41 @@ class FixCommandTest {
                 client.getOutputStream().write(logon.toString().getBytes(ISO_8859_1));
 
                 assertThatNoException().isThrownBy(() -> nodeListener.accept().close());
+            } finally {
+                gateway.destroyForcibly().waitFor();
+            }
+        }
+    }
+
+    @Test
+    void servesHealthAndCountsARefusedConnection() throws Exception {
+        try (ServerSocket nodeListener = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+            ClusterConfiguration cluster = createCluster(nodeListener.getLocalPort());
+            Process gateway =
+                    startGateway(cluster, Files.writeString(directory.resolve("hosts"), "127.0.0.1 localhost\n"));
+            try {
+                String baseUrl = "http://127.0.0.1:" + readPort(gateway, "Serving metrics");
+                try (Socket client = openSocket(cluster, readPort(gateway, "Accepting FIX"))) {
+                    // It lacks a SendingTime.
+                    Message logon = new Message(LOGON.replace('|', '\u0001'), /* validate= */ false);
+                    client.getOutputStream().write(logon.toString().getBytes(ISO_8859_1));
+                    assertThat(new String(client.getInputStream().readAllBytes(), ISO_8859_1))
+                            .contains("35=5");
+                }
+
+                assertThat(URI.create(baseUrl + "/health/ready").toURL().openStream())
+                        .hasContent("ready");
+                assertThat(URI.create(baseUrl + "/metrics").toURL().openStream())
+                        .asString(ISO_8859_1)
+                        .contains(
+                                "mulberry_ready 1.0",
+                                "mulberry_fix_sessions 0.0",
+                                "mulberry_fix_sent_messages_total 1.0",
+                                "mulberry_fix_refused_connections_total 1.0",
+                                "mulberry_certificate_expiry_timestamp_seconds");
+                assertThat(FixMonitoring.evaluateReadiness(Duration.ofSeconds(6))
+                                .description())
+                        .contains("stalled for 6 s");
             } finally {
                 gateway.destroyForcibly().waitFor();
             }
@@ -68,6 +106,7 @@ class FixCommandTest {
                 "fix",
                 "--config=" + cluster.file(),
                 "--port=0",
+                "--metrics-port=0",
                 "--certificate=" + cluster.getCertificateFile(node),
                 "--key=" + cluster.getKeyFile(node),
                 "--data-directory=" + directory.resolve("fix"));
@@ -76,10 +115,10 @@ class FixCommandTest {
                 .start();
     }
 
-    private static int readListenPort(Process gateway) {
+    private static int readPort(Process gateway, String linePrefix) {
         String banner = gateway.inputReader()
                 .lines()
-                .filter(line -> line.startsWith("Accepting FIX"))
+                .filter(line -> line.startsWith(linePrefix))
                 .findFirst()
                 .orElseThrow();
         return Integer.parseInt(banner.substring(banner.lastIndexOf(':') + 1));

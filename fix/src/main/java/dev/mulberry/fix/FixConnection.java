@@ -144,6 +144,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
 
     @Override
     public void writeMessage(String text) {
+        context.statistics().countSentMessage();
         output.addMessage(text);
     }
 
@@ -355,6 +356,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     }
 
     private PagedTask receiveMessage(InboundMessage message, CompletableFuture<?> lookup) {
+        context.statistics().countReceivedMessage();
         if (lookup.isCompletedExceptionally()) {
             if (message.getType().equals(MsgType.ORDER_MASS_CANCEL_REQUEST)) {
                 // A refusal would drop it. Its sequence number stays unused, so the client resends it.
@@ -411,6 +413,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     }
 
     private void dropConnection(String reason) {
+        context.statistics().countRefusedConnection();
         LOGGER.info("Refused {}: {}", channel.remoteAddress(), reason);
         disconnect();
     }

@@ -23,6 +23,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -55,6 +56,7 @@ public final class FixGateway implements AutoCloseable {
             SOCKET_THREAD_COUNT, new DefaultThreadFactory("fix-sockets"), NioIoHandler.newFactory());
     private final GatewayContext context;
     private final ChannelFuture listening;
+    private final Instant certificateExpiry;
 
     private FixGateway(FixSettings settings, GatewayTls tls, Store store) throws IOException {
         GatewayContext shared = new GatewayContext(
@@ -66,9 +68,12 @@ public final class FixGateway implements AutoCloseable {
                 new MemoryBudget(Runtime.getRuntime().maxMemory() / HEAP_TO_BUDGET_RATIO),
                 new InstrumentChecks(),
                 new SerialQueries(eventLoop),
+                new GatewayStatistics(),
                 new HashMap<>(),
                 new HashMap<>());
         context = shared;
+        certificateExpiry = tls.getCertificateExpiry();
+        var _ = eventLoop.scheduleWithFixedDelay(() -> recordProgress(shared), 1, 1, TimeUnit.SECONDS);
         eventLoop.execute(InboundMessage::loadDictionary);
         socketLoop.forEach(thread -> thread.execute(InboundMessage::loadDictionary));
         // Not on the event loop, which a hung disk can block.
@@ -118,6 +123,21 @@ public final class FixGateway implements AutoCloseable {
 
     public InetSocketAddress getListenAddress() {
         return (InetSocketAddress) listening.channel().localAddress();
+    }
+
+    public GatewayStatistics getStatistics() {
+        return context.statistics();
+    }
+
+    public Instant getCertificateExpiry() {
+        return certificateExpiry;
+    }
+
+    private static void recordProgress(GatewayContext context) {
+        context.commit()
+                .runStep(() -> context.commit()
+                        .deferOutput(() -> context.statistics()
+                                .recordProgress(context.connections().size())));
     }
 
     GatewayContext getContext() {

@@ -26,6 +26,7 @@ record GatewayContext(
         MemoryBudget memory,
         InstrumentChecks instrumentChecks,
         SerialQueries listQueries,
+        GatewayStatistics statistics,
         Map<SessionId, FixConnection> connections,
         Map<SessionId, SessionState> sessionStates) {
     /** Returns the one writable state of a session that is or once was authenticated. */

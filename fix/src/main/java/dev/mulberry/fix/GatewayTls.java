@@ -17,18 +17,23 @@ import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.List;
 
 /** The TLS identity that FIX clients see. */
 final class GatewayTls {
     private final SslContext context;
 
+    private final Instant certificateExpiry;
+
     /** @throws IOException if no client could complete a handshake with these files */
     GatewayTls(Path certificateFile, Path keyFile) throws IOException {
         context = SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
                 .protocols("TLSv1.3", "TLSv1.2")
                 .build();
-        if (!completesHandshake(readValidCertificate(certificateFile))) {
+        X509Certificate certificate = readValidCertificate(certificateFile);
+        certificateExpiry = certificate.getNotAfter().toInstant();
+        if (!completesHandshake(certificate)) {
             throw new IOException(keyFile + ": not the key of the certificate in " + certificateFile
                     + "; install both files together");
         }
@@ -44,6 +49,10 @@ final class GatewayTls {
             SSL.setOptions(engine.sslPointer(), SSL.SSL_OP_NO_TICKET);
         }
         return handler;
+    }
+
+    Instant getCertificateExpiry() {
+        return certificateExpiry;
     }
 
     /** Runs a handshake in memory, with a client that trusts only {@code certificate}. */

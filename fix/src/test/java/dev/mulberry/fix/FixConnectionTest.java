@@ -60,6 +60,7 @@ class FixConnectionTest {
                                 memory,
                                 new InstrumentChecks(),
                                 new SerialQueries(channel.eventLoop()),
+                                new GatewayStatistics(),
                                 new HashMap<>(),
                                 new HashMap<>()),
                         channel));

@@ -171,7 +171,8 @@ public final class ServerProcess {
 
     private void runServer(ContinuityRecord continuity, TimeSource timeSource)
             throws IOException, InterruptedException {
-        try (MonitoringServer monitoring = new MonitoringServer(configuration.addresses(), () -> readiness);
+        try (MonitoringServer monitoring =
+                        new MonitoringServer(configuration.addresses().getMetricsAddress(), () -> readiness);
                 NtpClient ntpClient = new NtpClient(cluster.ntpServers(), timeSource);
                 HandshakeGroup handshakes =
                         new HandshakeGroup(configuration.resources().getHandshakeThreadCount())) {

@@ -6,7 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import dev.mulberry.server.config.NodeAddresses;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.exporter.httpserver.MetricsHandler;
 import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmCompilationMetrics;
@@ -15,13 +16,12 @@ import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryPoolAllocationMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmRuntimeInfoMetric;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
-import io.prometheus.metrics.model.registry.Collector;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.concurrent.Executors;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Serves {@code /metrics}, {@code /trace}, {@code /health/live} and {@code /health/ready} over HTTP. It can change nothing. */
@@ -29,14 +29,14 @@ public final class MonitoringServer implements AutoCloseable {
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final HttpServer server;
 
-    public MonitoringServer(NodeAddresses addresses, Supplier<Readiness> readinessSource) throws IOException {
+    public MonitoringServer(InetSocketAddress address, Supplier<Readiness> readinessSource) throws IOException {
         // The JDK's server takes its limits only as system properties.
         System.setProperty("jdk.httpserver.maxConnections", "64");
         System.setProperty("sun.net.httpserver.maxReqTime", "10");
         try {
-            server = HttpServer.create(addresses.getMetricsAddress(), 0);
+            server = HttpServer.create(address, 0);
         } catch (IOException e) {
-            throw new IOException("cannot listen on " + addresses.getMetricsAddress() + ": " + e.getMessage(), e);
+            throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
         }
         // Without the thread metrics, whose search for deadlocks stops every thread.
         JvmGarbageCollectorMetrics.builder().register(registry);
@@ -47,14 +47,10 @@ public final class MonitoringServer implements AutoCloseable {
         JvmRuntimeInfoMetric.builder().register(registry);
         ProcessMetrics.builder().register(registry);
         // The other metrics exist only once the node has started.
-        Collector readinessGauge = () -> GaugeSnapshot.builder()
-                .name(NodeMetrics.PREFIX + "ready")
-                .help("1 if the readiness endpoint answers 200")
-                .dataPoint(GaugeDataPointSnapshot.builder()
-                        .value(readinessSource.get().ready() ? 1 : 0)
-                        .build())
-                .build();
-        registry.register(readinessGauge);
+        registerGauge(
+                "ready",
+                "1 if the readiness endpoint answers 200",
+                () -> readinessSource.get().ready() ? 1 : 0);
         server.createContext("/metrics", new MetricsHandler(registry));
         server.createContext("/health/live", exchange -> sendText(exchange, HTTP_OK, "live"));
         server.createContext(Readiness.PATH, exchange -> {
@@ -64,6 +60,26 @@ public final class MonitoringServer implements AutoCloseable {
         server.setExecutor(Executors.newCachedThreadPool(
                 Thread.ofPlatform().daemon().name("monitoring").factory()));
         server.start();
+    }
+
+    public int getPort() {
+        return server.getAddress().getPort();
+    }
+
+    public void registerGauge(String name, String help, LongSupplier value) {
+        GaugeWithCallback.builder()
+                .name(NodeMetrics.PREFIX + name)
+                .help(help)
+                .callback(gauge -> gauge.call((double) value.getAsLong()))
+                .register(registry);
+    }
+
+    public void registerCounter(String name, String help, LongSupplier value) {
+        CounterWithCallback.builder()
+                .name(NodeMetrics.PREFIX + name)
+                .help(help)
+                .callback(counter -> counter.call((double) value.getAsLong()))
+                .register(registry);
     }
 
     public void registerMetrics(MultiCollector collector) {

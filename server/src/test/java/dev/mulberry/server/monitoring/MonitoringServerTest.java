@@ -31,7 +31,8 @@ class MonitoringServerTest {
             port = socket.getLocalPort();
         }
         String host = "127.0.0.1";
-        server = new MonitoringServer(new NodeAddresses(host, host, 0, 0, host, port, Map.of()), () -> readiness);
+        server = new MonitoringServer(
+                new NodeAddresses(host, host, 0, 0, host, port, Map.of()).getMetricsAddress(), () -> readiness);
     }
 
     @AfterEach
