@@ -36,6 +36,13 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle, S
     /** Room for an alert that BoringSSL writes while it reads. It answers a key update with the next write. */
     private static final int ALERT_BUFFER_BYTES = 64;
 
+    /** Edge triggering saves epoll a second look at each socket that has been read. It reports errors in any case. */
+    private static final EpollIoOps PAUSED_INTEREST = EpollIoOps.EPOLLET.with(EpollIoOps.EPOLLERR);
+
+    private static final EpollIoOps INPUT_INTEREST =
+            PAUSED_INTEREST.with(EpollIoOps.EPOLLIN).with(EpollIoOps.EPOLLRDHUP);
+    private static final EpollIoOps END_EVENTS = EpollIoOps.EPOLLRDHUP.with(EpollIoOps.EPOLLERR);
+
     private final RecordBuffers buffers = RecordBuffers.ofCurrentThread();
     private final Socket socket;
     private final long ssl;
@@ -72,6 +79,7 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle, S
 
     TlsStream startReading(byte[] partialRecord) {
         try {
+            CongestionControl.selectForPath(socket);
             buffers.getCiphertext().putBytes(0, partialRecord);
             buffers.decryptRecords(ssl, bio, partialRecord.length);
             Future<IoRegistration> registered = eventLoop.register(this);
@@ -94,13 +102,18 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle, S
     @Override
     public void handle(IoRegistration unused, IoEvent event) {
         try {
-            boolean writable = ((EpollIoEvent) event).ops().contains(EpollIoOps.EPOLLOUT);
+            EpollIoOps events = ((EpollIoEvent) event).ops();
+            boolean writable = events.contains(EpollIoOps.EPOLLOUT);
             if (writable) {
                 transmitQueuedOutput();
             }
             // Any other event of a paused stream is an error or a hang-up, which only a read clears.
             if (!inputPaused || !writable) {
                 readRecords();
+            }
+            // The events are edge-triggered. Renewing the interest makes epoll report what this read has left.
+            if (open && (unreadInput || events.contains(END_EVENTS))) {
+                updateInterest();
             }
         } catch (IOException | RuntimeException e) {
             closeSocket(e);
@@ -179,7 +192,7 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle, S
         }
     }
 
-    /** Reads once, which bounds the input of one connection per iteration. Epoll reports the socket again. */
+    /** Reads once, which bounds the input of one connection per iteration. */
     private void readRecords() throws IOException {
         int ciphertextLength = open
                 ? socket.recvAddress(buffers.getCiphertext().addressOffset(), 0, RecordBuffers.MAX_PIECE_BYTES)
@@ -244,8 +257,8 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle, S
     }
 
     private void updateInterest() {
-        // Epoll reports errors in any case, so EPOLLERR alone is the empty interest.
-        EpollIoOps input = inputPaused ? EpollIoOps.EPOLLERR : EpollIoOps.EPOLLIN;
+
+        EpollIoOps input = inputPaused ? PAUSED_INTEREST : INPUT_INTEREST;
         Objects.requireNonNull(registration).submit(queuedBytes == 0 ? input : input.with(EpollIoOps.EPOLLOUT));
     }
 

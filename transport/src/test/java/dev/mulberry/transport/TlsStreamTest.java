@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.transport.TlsSocketPair.Transport;
 import java.util.Arrays;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -98,6 +100,33 @@ class TlsStreamTest {
 
         assertThat(sockets.closeCause.get()).isEmpty();
         assertThat(sockets.received).containsExactly((byte) 7);
+    }
+
+    @Test
+    void closesWhenTheLastRecordAndTheEndOfTheStreamArriveTogether() throws Exception {
+        Semaphore peerClosed = new Semaphore(0);
+        sockets.streamLoop.execute(peerClosed::acquireUninterruptibly);
+        sockets.peer.getOutputStream().write(7);
+        sockets.plainPeer.shutdownOutput();
+        peerClosed.release();
+
+        assertThat(sockets.takeBytes(1)).containsExactly(7);
+        sockets.closeCause.get();
+    }
+
+    @Test
+    void readsABacklogOfSeveralPiecesWithoutFurtherInput() throws Exception {
+        byte[] bytes = createBytes(4 * RecordBuffers.MAX_PIECE_BYTES);
+        Semaphore written = new Semaphore(0);
+        // The first transfer grows the socket's buffers.
+        sockets.peer.getOutputStream().write(bytes);
+        assertThat(sockets.takeBytes(bytes.length)).isEqualTo(bytes);
+
+        var unused = sockets.streamLoop.submit(() -> written.tryAcquire(200, TimeUnit.MILLISECONDS));
+        sockets.peer.getOutputStream().write(bytes);
+        written.release();
+
+        assertThat(sockets.takeBytes(bytes.length)).isEqualTo(bytes);
     }
 
     @Test

@@ -8,7 +8,7 @@ import org.agrona.collections.LongArrayQueue;
 /** Sessions whose output may wait. It arrives in bursts, and a few writes per poll keep it from delaying new orders. */
 final class DeferredWrites {
     /**
-     * A poll makes one write, plus the square of the oldest one's lateness in this unit. On a saturated loop most output
+     * A poll without spare time makes as many writes as the square of the oldest one's lateness in this unit. On a saturated loop most output
      * therefore waits long enough to share the write of its session's next answer.
      */
     private static final double LATENESS_UNIT_NANOS = (double) TimeUnit.MILLISECONDS.toNanos(32);
@@ -37,11 +37,11 @@ final class DeferredWrites {
         return nowNanos + delayNanos;
     }
 
-    /** Returns the number of writes. */
-    int flushDueSessions(long nowNanos) {
+    /** Makes up to {@code spareWriteCount} writes, or more if they are late, and returns their number. */
+    int flushDueSessions(long nowNanos, int spareWriteCount) {
         int writeCount = 0;
         double lateness = (nowNanos - Math.min(nowNanos, getDeadlineNanos())) / LATENESS_UNIT_NANOS;
-        while (getDeadlineNanos() <= nowNanos && writeCount <= lateness * lateness) {
+        while (getDeadlineNanos() <= nowNanos && writeCount < Math.max(spareWriteCount, (int) (lateness * lateness))) {
             Session session = sessions.remove();
             if (session.isDeferredUntil(dueTimesNanos.pollLong())) {
                 session.flush(nowNanos);

@@ -171,7 +171,7 @@ public final class GatewayLoop implements ClientAcceptor {
         long sendNanos = context.hasChannelsToPoll() ? nowNanos : channelDeadlineNanos;
         deadlineNanos =
                 Math.min(deadlineNanos, Math.max(sendNanos, context.getPacer().getNextBatchNanos()));
-        deadlineNanos = Math.min(deadlineNanos, context.getWriteScheduler().getDeadlineNanos());
+        deadlineNanos = Math.min(deadlineNanos, context.getWriteScheduler().getDeadlineNanos(nowNanos));
         return context.getScheduler().hasJobs() ? nowNanos : deadlineNanos;
     }
 

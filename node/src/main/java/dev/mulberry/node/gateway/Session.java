@@ -325,8 +325,9 @@ final class Session extends ReportStreams {
                 : getDeferredOutput();
     }
 
+    /** A session that waits for an urgent write, as a closed one does, must get no other: it would be queued twice. */
     boolean isDeferredUntil(long dueNanos) {
-        return !closed && deferredUntilNanos == dueNanos;
+        return !flushScheduled && deferredUntilNanos == dueNanos;
     }
 
     /** Sends the cut-off of a closed log, once per connection. */

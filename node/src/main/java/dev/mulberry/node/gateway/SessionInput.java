@@ -69,6 +69,7 @@ final class SessionInput implements ClientConnectionListener, FrameReader.Handle
         if (session.isClosed()) {
             return;
         }
+        context.getWriteScheduler().recordRead();
         int consumedBytes = waitingInput == null ? readAtOnce(buffer, offset, length) : 0;
         if (!session.isAuthenticated()) {
             unauthenticatedBytes += length;

@@ -22,12 +22,19 @@ final class WriteScheduler {
 
     private static final long MAX_EXTRA_DEALER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    /** The answers that one poll writes, besides two for each read since the last. The rest follow the next reads. */
+    static final int MAX_URGENT_WRITE_COUNT = 64;
+
+    /** Deferred writes fill an iteration up to this many reads and writes, so they use only time that orders leave. */
+    static final int SHORT_ITERATION_CALL_COUNT = 12;
+
     private final ArrayDeque<Session> urgentSessions = new ArrayDeque<>();
     private final ArrayDeque<Session> urgentDealerSessions = new ArrayDeque<>();
     private final DeferredWrites deferredWrites = new DeferredWrites(0, MAX_EXTRA_DELAY_NANOS);
     private final DeferredWrites deferredDealerWrites =
             new DeferredWrites(MIN_DELAY_NANOS, MAX_EXTRA_DEALER_DELAY_NANOS);
     private final LongAdder writeCounter;
+    private int readCount;
 
     WriteScheduler(LongAdder writeCounter) {
         this.writeCounter = writeCounter;
@@ -36,6 +43,10 @@ final class WriteScheduler {
     void setLoadPressure(double loadPressure) {
         deferredWrites.setLoadPressure(loadPressure);
         deferredDealerWrites.setLoadPressure(loadPressure);
+    }
+
+    void recordRead() {
+        readCount++;
     }
 
     void addUrgentSession(Session session) {
@@ -48,19 +59,27 @@ final class WriteScheduler {
     }
 
     void flushSessions(long nowNanos, Consumer<Session> closeHandler) {
-        int writeCount = flushAll(urgentSessions, nowNanos, closeHandler)
-                + flushAll(urgentDealerSessions, nowNanos, closeHandler);
-        writeCount += deferredWrites.flushDueSessions(nowNanos) + deferredDealerWrites.flushDueSessions(nowNanos);
+        int maxWriteCount = MAX_URGENT_WRITE_COUNT + 2 * readCount;
+        int dealerWriteCount = Math.min(urgentDealerSessions.size(), maxWriteCount / 2);
+        int writeCount = flushOldest(urgentSessions, maxWriteCount - dealerWriteCount, nowNanos, closeHandler);
+        writeCount += flushOldest(urgentDealerSessions, maxWriteCount - writeCount, nowNanos, closeHandler);
+        int spareCallCount = SHORT_ITERATION_CALL_COUNT - readCount;
+        writeCount += deferredDealerWrites.flushDueSessions(nowNanos, spareCallCount - writeCount);
+        writeCount += deferredWrites.flushDueSessions(nowNanos, spareCallCount - writeCount);
+        readCount = 0;
         writeCounter.add(writeCount);
     }
 
-    long getDeadlineNanos() {
-        return Math.min(deferredWrites.getDeadlineNanos(), deferredDealerWrites.getDeadlineNanos());
+    long getDeadlineNanos(long nowNanos) {
+        return urgentSessions.isEmpty() && urgentDealerSessions.isEmpty()
+                ? Math.min(deferredWrites.getDeadlineNanos(), deferredDealerWrites.getDeadlineNanos())
+                : nowNanos;
     }
 
-    private static int flushAll(ArrayDeque<Session> sessions, long nowNanos, Consumer<Session> closeHandler) {
-        int sessionCount = sessions.size();
-        while (!sessions.isEmpty()) {
+    private static int flushOldest(
+            ArrayDeque<Session> sessions, int maxCount, long nowNanos, Consumer<Session> closeHandler) {
+        int sessionCount = 0;
+        for (; sessionCount < maxCount && !sessions.isEmpty(); sessionCount++) {
             Session session = sessions.remove();
             session.flush(nowNanos);
             if (session.isClosed()) {

@@ -134,12 +134,13 @@ final class FakeVenue implements TimeSource, Transport {
 
     /** Opens a connection to a second gateway loop, which is never polled. */
     FakeClient openConnectionToNewLoop(String nodeName) {
-        int nodeId = NodeId.parseName(nodeName);
-        return new FakeClient(
-                meter,
-                new GatewayLoop(
-                        getNode(nodeId),
-                        new FixedLoopContext(Address.ofGateway(nodeId, 1), this, this, gatewayExecutor, random)));
+        return new FakeClient(meter, new GatewayLoop(getNode(NodeId.parseName(nodeName)), createLoopContext(nodeName)));
+    }
+
+    /** Returns the context of a node's second gateway loop. */
+    LoopContext createLoopContext(String nodeName) {
+        return new FixedLoopContext(
+                Address.ofGateway(NodeId.parseName(nodeName), 1), this, this, gatewayExecutor, random);
     }
 
     /** Logs on and subscribes to reports from the present. */
