@@ -1,5 +1,7 @@
 # Books that trade blocks
 
+This describes rules versions 4 and 5. [Version 6](size-aware-parking.md) parks these books differently, and [explains the refusals](whole-fills.md#contended-blocks).
+
 ## Problem
 
 On `blocks`, an order takes 40 to 100% of a posting, and a book has one or two postings. An equal split leaves a site a third, and parking

@@ -179,12 +179,13 @@
     <field name="silenceNanos" id="4" type="int64"/>
   </sbe:message>
 
-  <!-- Sets an instrument's lot size, and cancels its postings and orders if it is delisted. Ignored before rules version 4. -->
+  <!-- Sets an instrument's quantity rules, and cancels its postings and orders if it is delisted. Ignored before rules version 4. -->
   <sbe:message name="InstrumentCommand" id="31">
     <field name="controlVersion" id="1" type="int64"/>
     <field name="instrumentId" id="2" type="int32"/>
     <field name="lotSize" id="3" type="int32"/>
     <field name="delisted" id="4" type="flag"/>
+    <field name="minFillQuantity" id="5" type="int32" description="Absent from the commands of release 0.6.0"/>
   </sbe:message>
 
   <!-- Logs a FRONTIER_MARKER event. Ignored before rules version 4. -->

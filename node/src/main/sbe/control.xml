@@ -107,6 +107,7 @@
       <field name="lotSize" id="3" type="int32"/>
       <field name="tickSize" id="4" type="int64"/>
       <field name="minQuantity" id="5" type="int64"/>
+      <field name="minFillQuantity" id="6" type="int32" sinceVersion="4"/>
     </group>
   </sbe:message>
 

@@ -500,6 +500,10 @@
       <field name="lotSize" id="12" type="int32" description="Quantities are multiples of it; 0 for none"/>
       <field name="minQuantity" id="13" type="int64" description="The smallest posting or order; 0 for none"/>
     </group>
+    <group name="fillRules" id="14" sinceVersion="5" description="Those of the instruments that have a minimum fill quantity">
+      <field name="instrumentId" id="15" type="int32"/>
+      <field name="minFillQuantity" id="16" type="int32" description="The smallest fill, and the smallest remainder of a posting"/>
+    </group>
   </sbe:message>
 
   <!-- Client: asks for the book once, or subscribes to conflated updates of it. -->

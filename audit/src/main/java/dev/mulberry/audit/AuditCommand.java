@@ -300,7 +300,7 @@ public final class AuditCommand implements Callable<Integer> {
             run.getRecorder().startStalledSessions(Math.max(MIN_STALLED_REQUESTS_PER_SECOND, ratePerAccount), duration);
         }
         if (features.contains(Feature.INSTRUMENTS)) {
-            run.startInstrumentLoad(duration);
+            run.startInstrumentLoad(duration, /* isUpgrade= */ previousRelease != null);
         }
         if (features.contains(Feature.EXPORT)) {
             run.startExports(directory, duration);

@@ -69,8 +69,8 @@ final class AuditRun implements AutoCloseable {
         fix.startLoad(duration);
     }
 
-    void startInstrumentLoad(Duration duration) throws IOException {
-        instrumentLoad = new InstrumentRecorder(cluster, seed, duration);
+    void startInstrumentLoad(Duration duration, boolean isUpgrade) throws IOException {
+        instrumentLoad = new InstrumentRecorder(cluster, seed, duration, isUpgrade);
     }
 
     void startExports(Path directory, Duration duration) {

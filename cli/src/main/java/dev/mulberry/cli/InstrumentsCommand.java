@@ -35,7 +35,8 @@ final class InstrumentsCommand {
     static final class LoadCommand extends FileLoadCommand {
         @Parameters(
                 paramLabel = "FILE",
-                description = "A CSV file with the column symbol, and optionally tick_size, lot_size and min_quantity.")
+                description =
+                        "A CSV file with the column symbol, and optionally tick_size, lot_size, min_quantity and min_fill_quantity.")
         private Path file = Path.of("");
 
         @Option(
@@ -53,7 +54,7 @@ final class InstrumentsCommand {
         @Override
         Table tabulateChanges(Session session) throws IOException {
             Map<String, InstrumentRules> rulesBySymbol = readRulesBySymbol(session);
-            Table table = new Table("action", "symbol", "tick_size", "lot_size", "min_quantity");
+            Table table = new Table("action", "symbol", "tick_size", "lot_size", "min_quantity", "min_fill_quantity");
             for (InstrumentDefinition instrument : readFile(rulesBySymbol.keySet())) {
                 InstrumentRules existing = rulesBySymbol.get(instrument.symbol());
                 InstrumentRules rules = instrument.updateRules(existing == null ? InstrumentRules.NONE : existing);
@@ -63,7 +64,8 @@ final class InstrumentsCommand {
                             instrument.symbol(),
                             Prices.toDecimal(rules.tickSize()),
                             rules.lotSize(),
-                            rules.minQuantity());
+                            rules.minQuantity(),
+                            rules.minFillQuantity());
                 }
             }
             return table;
@@ -84,7 +86,8 @@ final class InstrumentsCommand {
     static final class ListCommand extends SessionCommand {
         @Override
         int runSession(Session session) {
-            Table table = new Table("id", "symbol", "shard", "tick_size", "lot_size", "min_quantity", "state");
+            Table table = new Table(
+                    "id", "symbol", "shard", "tick_size", "lot_size", "min_quantity", "min_fill_quantity", "state");
             for (InstrumentDetails details : session.listInstrumentDetails().join()) {
                 table.addRow(
                         details.instrument().id(),
@@ -93,6 +96,7 @@ final class InstrumentsCommand {
                         Prices.toDecimal(details.rules().tickSize()),
                         details.rules().lotSize(),
                         details.rules().minQuantity(),
+                        details.rules().minFillQuantity(),
                         details.delisted() ? "delisted" : details.halted() ? "halted" : "open");
             }
             printTable(table);

@@ -37,6 +37,7 @@ final class ReferenceFiles {
     private static final String TICK_SIZE = "tick_size";
     private static final String LOT_SIZE = "lot_size";
     private static final String MIN_QUANTITY = "min_quantity";
+    private static final String MIN_FILL_QUANTITY = "min_fill_quantity";
     private static final String ACCOUNT = "account";
     private static final String ROLE = "role";
     private static final String SECRET = "secret";
@@ -66,7 +67,11 @@ final class ReferenceFiles {
         IdentifierCheck identifiers =
                 new IdentifierCheck(List.of(existingSymbols, listSymbols(file, symbolColumn)), symbolColumn);
         List<String> notes = CsvFile.readRows(
-                file, List.of(symbolColumn), List.of(TICK_SIZE, LOT_SIZE, MIN_QUANTITY), ignoredColumns, row -> {
+                file,
+                List.of(symbolColumn),
+                List.of(TICK_SIZE, LOT_SIZE, MIN_QUANTITY, MIN_FILL_QUANTITY),
+                ignoredColumns,
+                row -> {
                     String symbol = row.getRequiredText(symbolColumn);
                     if (!Instrument.isValidSymbol(symbol)) {
                         throw new IllegalArgumentException(Instrument.describeInvalidSymbol(symbol));
@@ -78,7 +83,8 @@ final class ReferenceFiles {
                             symbol,
                             row.hasValue(TICK_SIZE) ? TickSizes.parseTickSize(row, TICK_SIZE) : null,
                             parseLimit(row, LOT_SIZE, Integer.MAX_VALUE),
-                            parseLimit(row, MIN_QUANTITY, EngineSettings.MAX_QUANTITY));
+                            parseLimit(row, MIN_QUANTITY, EngineSettings.MAX_QUANTITY),
+                            parseLimit(row, MIN_FILL_QUANTITY, Integer.MAX_VALUE));
                     if (!instrument.equals(instrumentsBySymbol.computeIfAbsent(symbol, _ -> instrument))) {
                         throw new IllegalArgumentException(
                                 "symbol " + symbol + " is listed twice, with different rules");

@@ -456,15 +456,18 @@ class VenueSessionTest {
                 post.replace("id 5", "id 9002").replace(asDealer, asTrader) + " --price 99 --quantity 900",
                 "NOT_PERMITTED: only a dealer");
         assertThat(runSuccessfully(order + " --quantity 300")).contains("FILL");
+        runSuccessfully("instruments load " + writeFile("rules.csv", "symbol,Min fill quantity\nRULED,400"));
+        assertFails(order + " --quantity 300", "minimum fill quantity 400");
 
         runSuccessfully("instruments delist RULED");
 
-        assertFails(order + " --quantity 300", "is delisted");
+        assertFails(order + " --quantity 400", "is delisted");
         assertFails("resume RULED", "is delisted");
-        assertThat(runSuccessfully("instruments list")).containsPattern("RULED +\\d +0.125 +100 +300 +delisted");
+        assertThat(runSuccessfully("instruments list")).containsPattern("RULED +\\d +0.125 +100 +300 +400 +delisted");
         assertThat(runSuccessfully("history RULED")).containsSubsequence("POSTED", "FILL");
         assertThat(runSuccessfully("changes --subject RULED"))
-                .containsSubsequence("operator", "create instrument", "min_quantity 300 (was", "delist");
+                .containsSubsequence(
+                        "operator", "create instrument", "min_quantity 300, min_fill_quantity 0 (was", "delist");
     }
 
     @Test

@@ -51,8 +51,9 @@ public final class Administration {
             return loadInstruments(
                     instruments.stream().map(InstrumentDefinition::symbol).toList());
         }
+        boolean hasFillRules = instruments.stream().anyMatch(instrument -> instrument.minFillQuantity() != null);
         return loadInBatches(
-                "instruments.define",
+                hasFillRules ? "instruments.define-fills" : "instruments.define",
                 DEFINITIONS_PER_COMMAND,
                 instruments.stream().map(Administration::formatInstrument).toList());
     }
@@ -208,7 +209,8 @@ public final class Administration {
                 instrument.symbol(),
                 tickSize == null ? "" : Prices.format(tickSize),
                 formatLimit(instrument.lotSize()),
-                formatLimit(instrument.minQuantity()));
+                formatLimit(instrument.minQuantity()),
+                formatLimit(instrument.minFillQuantity()));
     }
 
     private static String formatLimit(@Nullable Long limit) {

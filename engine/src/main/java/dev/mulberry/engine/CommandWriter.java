@@ -392,12 +392,14 @@ public final class CommandWriter {
                 .limit();
     }
 
-    public int writeInstrument(long controlVersion, int instrumentId, int lotSize, boolean delisted) {
+    public int writeInstrument(
+            long controlVersion, int instrumentId, int lotSize, int minFillQuantity, boolean delisted) {
         return new InstrumentCommandEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .controlVersion(controlVersion)
                 .instrumentId(instrumentId)
                 .lotSize(lotSize)
+                .minFillQuantity(minFillQuantity)
                 .delisted(encodeFlag(delisted))
                 .limit();
     }

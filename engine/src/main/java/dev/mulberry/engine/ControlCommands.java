@@ -104,7 +104,9 @@ final class ControlCommands {
             case SiteContactCommandDecoder.TEMPLATE_ID ->
                 applyContact(new SiteContactCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
             case InstrumentCommandDecoder.TEMPLATE_ID ->
-                applyInstrument(new InstrumentCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
+                applyInstrument(
+                        new InstrumentCommandDecoder().wrapAndApplyHeader(buffer, offset, header),
+                        header.blockLength());
             case AdvanceFrontierCommandDecoder.TEMPLATE_ID -> logFrontierMarker();
             case FenceVoteCommandDecoder.TEMPLATE_ID ->
                 applyFenceVote(new FenceVoteCommandDecoder()
@@ -165,7 +167,7 @@ final class ControlCommands {
         }
     }
 
-    private void applyInstrument(InstrumentCommandDecoder command) {
+    private void applyInstrument(InstrumentCommandDecoder command, int blockLength) {
         int instrumentId = command.instrumentId();
         if (controls.getRulesVersion() < InstrumentControls.FIRST_RULES_VERSION
                 || isStale(command.controlVersion())
@@ -173,6 +175,9 @@ final class ControlCommands {
             return;
         }
         controls.getInstruments().setLotSize(instrumentId, command.lotSize());
+        if (blockLength >= InstrumentCommandDecoder.BLOCK_LENGTH) {
+            controls.getInstruments().setMinFillQuantity(instrumentId, command.minFillQuantity());
+        }
         if (command.delisted() != 0) {
             controls.getInstruments().delistInstrument(instrumentId);
             scheduler.sweepDelistedRows();

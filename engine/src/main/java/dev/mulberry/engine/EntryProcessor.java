@@ -329,7 +329,7 @@ final class EntryProcessor {
             case EarlyCancelCommandDecoder.TEMPLATE_ID -> EarlyCancelCommandDecoder.BLOCK_LENGTH;
             case EarlyMassCancelCommandDecoder.TEMPLATE_ID -> EarlyMassCancelCommandDecoder.senderIdEncodingOffset();
             case SiteContactCommandDecoder.TEMPLATE_ID -> SiteContactCommandDecoder.BLOCK_LENGTH;
-            case InstrumentCommandDecoder.TEMPLATE_ID -> InstrumentCommandDecoder.BLOCK_LENGTH;
+            case InstrumentCommandDecoder.TEMPLATE_ID -> InstrumentCommandDecoder.minFillQuantityEncodingOffset();
             case AdvanceFrontierCommandDecoder.TEMPLATE_ID -> AdvanceFrontierCommandDecoder.BLOCK_LENGTH;
             case FenceVoteCommandDecoder.TEMPLATE_ID -> FenceVoteCommandDecoder.BLOCK_LENGTH;
             case RetireSiteCommandDecoder.TEMPLATE_ID -> RetireSiteCommandDecoder.BLOCK_LENGTH;

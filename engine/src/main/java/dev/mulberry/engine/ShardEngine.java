@@ -320,10 +320,12 @@ public final class ShardEngine {
         return state.controls().getHaltedInstrumentIds();
     }
 
-    /** Returns whether the engine has applied this lot size and delisting of the instrument. */
-    public boolean hasInstrumentControls(int instrumentId, int lotSize, boolean delisted) {
+    /** Returns whether the engine has applied these quantity rules and this delisting of the instrument. */
+    public boolean hasInstrumentControls(int instrumentId, int lotSize, int minFillQuantity, boolean delisted) {
         InstrumentControls instruments = state.controls().getInstruments();
-        return instruments.getLotSize(instrumentId) == lotSize && instruments.isDelisted(instrumentId) == delisted;
+        return instruments.getLotSize(instrumentId) == lotSize
+                && instruments.getMinFillQuantity(instrumentId) == minFillQuantity
+                && instruments.isDelisted(instrumentId) == delisted;
     }
 
     /** Returns the disabled accounts, ascending. */

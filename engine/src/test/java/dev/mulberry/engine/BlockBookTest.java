@@ -3,6 +3,7 @@ package dev.mulberry.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.engine.command.PolicyKind;
+import dev.mulberry.engine.policy.ForecastFeature;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
@@ -40,14 +41,30 @@ class BlockBookTest extends ThreeSiteFixture {
     }
 
     @Test
-    void bookWithoutOrdersIsParkedOnlyWhileTheShardsOtherBooksTradeSmallOrders() {
+    void bookWithoutOrdersKeepsItsBestPostingWholeOnlyWhileTheShardsOtherBooksTradeBlocks() {
         assertThat(b.getQuota(1).reserves()).containsOnly(210L);
 
         tradeNewInstruments(100, 600);
-        assertThat(b.getQuota(1).reserves()).containsOnly(0L);
+        assertThat(b.getQuota(2).shares()).containsExactly(900L, 0L, 0L);
+        assertThat(b.getQuota(1).reserves()).containsOnly(210L);
 
         tradeNewInstruments(200, 10);
-        assertThat(b.getQuota(1).reserves()).containsOnly(210L);
+        assertThat(b.getQuota(2).reserves().getFirst()).isPositive();
+    }
+
+    @Test
+    void sitesThatClassifyABookDifferentlyStopMovingItsQuota() {
+        c.commit(c.commands.writePolicy(0, PolicyKind.FORECAST, ForecastFeature.BLOCKS.getBit(), 70, 200));
+        IntStream.range(0, 6).forEach(_ -> sendUnfillableOrder(INSTRUMENT, 600));
+        a.cancel(DEALER, 3, 1);
+        a.cancel(DEALER, 4, 2);
+        c.offer(5, 900);
+        venue.advance(3000);
+        int eventCount = a.appliedEvents.size();
+
+        venue.advance(3000);
+
+        assertThat(a.appliedEvents).hasSize(eventCount);
     }
 
     private void tradeNewInstruments(int firstInstrumentId, long orderQuantity) {

@@ -58,13 +58,13 @@ class PriceProtectionTest extends ThreeSiteFixture {
     @ParameterizedTest
     @CsvSource({
         "500,5,250,200",
-        "501,5,250,90",
-        "1,0,250,90",
+        "501,5,250,0",
+        "1,0,250,0",
         "15000,150,250,200",
         "15000,10000,250,200",
         "15000,0,0,200",
         "15000,0,69,200",
-        "15000,0,70,90"
+        "15000,0,70,0"
     })
     void boundAndQuotaWaitDecideWhatFillsAtOnce(long priceGap, int bps, int waitMillis, long expectedQuantity) {
         offerTwoPrices(BEST + priceGap);
@@ -75,7 +75,7 @@ class PriceProtectionTest extends ThreeSiteFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"0,200", "1,90"})
+    @CsvSource({"0,200", "1,0"})
     void commandWithoutABoundGetsTheDefault(long excess, long expectedQuantity) {
         offerTwoPrices(BEST + DEFAULT_PRICE_PROTECTION_BPS * BASIS_POINT + excess);
         int length = writeBuy(TimeInForce.IOC, 200, DEFAULT_QUOTA_WAIT_MILLIS, 0);

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One seeded run of three engines: random requests under delays, cuts, replayed and split batches, fence votes, clock
@@ -57,7 +58,7 @@ final class RandomVenueRun {
     private final List<Target> targets = new ArrayList<>();
     private final List<CreatedEvent> createdEvents = new ArrayList<>();
     private final int[] upgradeSteps = new int[MAX_SITE_COUNT];
-    private final PolicySettings policy;
+    private PolicySettings policy;
     private final boolean usesMinimums;
 
     /** Applies the entries of the founding site 0 without ever restarting. */
@@ -67,6 +68,7 @@ final class RandomVenueRun {
     private long lastRequestId;
     private boolean replacesPostings;
     private int initialRulesVersion;
+    private int minFillQuantity;
     private int lostSite = NO_SITE;
     private boolean retired;
     private boolean replaced;
@@ -97,7 +99,16 @@ final class RandomVenueRun {
     /** Gives one site a lot size that the others never learn. Their ledgers must agree nevertheless. */
     RandomVenueRun withLotSize() {
         TestSite site = venue.getSite(0);
-        site.commit(site.commands.writeInstrument(0, 0, /* lotSize= */ 2, /* delisted= */ false));
+        site.commit(
+                site.commands.writeInstrument(0, 0, /* lotSize= */ 2, /* minFillQuantity= */ 0, /* delisted= */ false));
+        return this;
+    }
+
+    /** Selects the default policy, and gives every instrument {@code quantity} as its minimum fill quantity, which may be 0. */
+    RandomVenueRun withClaims(int quantity) {
+        policy = new PolicySettings(PolicyKind.FORECAST, 0, policy.parkPercent(), policy.parkIdleMillis());
+        minFillQuantity = quantity;
+        venue.getSites().forEach(site -> prepareSite(site, 0));
         return this;
     }
 
@@ -111,6 +122,7 @@ final class RandomVenueRun {
             sendRequest(venue.getSite(random.nextInt(MAX_SITE_COUNT)));
             injectFault();
             venue.advance(random.nextInt(4) * TestVenue.TICK_MILLIS);
+            checkMinFillQuantity();
         }
         healAllFaults();
         awaitSilence();
@@ -132,6 +144,22 @@ final class RandomVenueRun {
         };
         site.clockOffsetNanos = random.nextLong(-300, 300) * ShardClock.NANOS_PER_MILLI;
         site.setPolicy(policy.policy(), policy.parkPercent(), policy.parkIdleMillis());
+        for (int instrumentId = 0; minFillQuantity > 0 && instrumentId < INSTRUMENT_COUNT; instrumentId++) {
+            site.commit(site.commands.writeInstrument(0, instrumentId, 0, minFillQuantity, /* delisted= */ false));
+        }
+    }
+
+    /** Checks the quota that each site can spend or reclaim, as every site sees it. */
+    private void checkMinFillQuantity() {
+        for (int instrumentId = 0; minFillQuantity > 0 && instrumentId < INSTRUMENT_COUNT; instrumentId++) {
+            for (TestSite site : venue.getSites()) {
+                for (PostingQuota quota : site.engine.getPostingQuotas(instrumentId, 0, Integer.MAX_VALUE)) {
+                    assertThat(Stream.concat(Stream.of(quota.shares().get(site.site)), quota.reserves().stream()))
+                            .as("share and reserves of %s at site %d", quota, site.site)
+                            .allMatch(quantity -> quantity == 0 || quantity >= minFillQuantity);
+                }
+            }
+        }
     }
 
     private void sendRequest(TestSite site) {
@@ -384,6 +412,9 @@ final class RandomVenueRun {
         for (CreatedEvent created : createdEvents) {
             int origin = created.logged().origin();
             Event event = created.logged().event();
+            if (event.getType() == EventType.FILL) {
+                assertThat(event.get(EventField.QUANTITY)).as("%s", event).isGreaterThanOrEqualTo(minFillQuantity);
+            }
             if (created.logged().index() > survivor.getCutoffIndex(origin, created.incarnation())) {
                 checker.recordLostEvent(origin, event);
                 continue;

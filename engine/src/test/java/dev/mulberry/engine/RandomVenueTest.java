@@ -23,6 +23,11 @@ class RandomVenueTest {
         for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
             try {
                 reachedTypes.addAll(new RandomVenueRun(seed).run());
+                if (seed % 4 == 0) {
+                    reachedTypes.addAll(new RandomVenueRun(seed)
+                            .withClaims(seed % 3 == 0 ? 0 : 12)
+                            .run());
+                }
                 if (seed % 8 == 0) {
                     reachedTypes.addAll(new RandomVenueRun(seed).withLotSize().run());
                     reachedTypes.addAll(

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class ReserveLotTest extends ThreeSiteFixture {
     @Test
     void reclaimedReserveStaysInWholeLotsEvenAtSitesThatLackTheRule() {
-        c.commit(c.commands.writeInstrument(0, INSTRUMENT, 100, /* delisted= */ false));
+        c.commit(c.commands.writeInstrument(0, INSTRUMENT, 100, /* minFillQuantity= */ 0, /* delisted= */ false));
         offerAtHomeOnly(c, 500);
         c.setPolicy(PolicyKind.NAIVE, 60, 100);
         venue.advancePastTimeouts();

@@ -96,10 +96,12 @@ class StockClientTest {
     @Test
     void theSecurityListHasAnInstrumentsCurrentRulesAndState() throws Exception {
         venue.getAdministration()
-                .defineInstruments(List.of(new InstrumentDefinition("RULED", Prices.parse("0.125"), 1000L, 5000L)))
+                .defineInstruments(
+                        List.of(new InstrumentDefinition("RULED", Prices.parse("0.125"), 1000L, 5000L, 2000L)))
                 .get();
         dealer.sendMessage("x", "320=open|559=0|55=RULED");
         assertThat(dealer.expectMessage("320=open|55=RULED|871=99|872=TickSize=0.125|561=1000|562=5000"))
+                .contains("872=MinFillQuantity=2000")
                 .doesNotContain("HALTED");
 
         venue.getAdministration().haltTrading("RULED").get();

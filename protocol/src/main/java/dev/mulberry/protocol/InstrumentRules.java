@@ -8,9 +8,19 @@ import org.jspecify.annotations.Nullable;
  * @param tickSize every price is a multiple of it; scaled like a price
  * @param lotSize every quantity is a multiple of it
  * @param minQuantity the smallest quantity of a posting or an order
+ * @param minFillQuantity the smallest fill, and the smallest remainder that a fill or an amend leaves of a posting
  */
-public record InstrumentRules(long tickSize, int lotSize, long minQuantity) {
+public record InstrumentRules(long tickSize, int lotSize, long minQuantity, int minFillQuantity) {
     public static final InstrumentRules NONE = new InstrumentRules(0, 0, 0);
+
+    /** Creates rules without a minimum fill quantity. */
+    public InstrumentRules(long tickSize, int lotSize, long minQuantity) {
+        this(tickSize, lotSize, minQuantity, 0);
+    }
+
+    public InstrumentRules withMinFillQuantity(int quantity) {
+        return new InstrumentRules(tickSize, lotSize, minQuantity, quantity);
+    }
 
     /** Why terms are refused. {@code detail} states the value and the rule. */
     public record Violation(Reason reason, String detail) {}
@@ -33,11 +43,17 @@ public record InstrumentRules(long tickSize, int lotSize, long minQuantity) {
                     Reason.INVALID_QUANTITY,
                     "quantity " + quantity + " is below the instrument's minimum quantity " + minQuantity);
         }
+        if (quantity != Protocol.UNCHANGED && quantity < minFillQuantity) {
+            return new Violation(
+                    Reason.INVALID_QUANTITY,
+                    "quantity " + quantity + " is below the instrument's minimum fill quantity " + minFillQuantity);
+        }
         return null;
     }
 
     @Override
     public String toString() {
-        return "tick_size " + Prices.format(tickSize) + ", lot_size " + lotSize + ", min_quantity " + minQuantity;
+        return "tick_size " + Prices.format(tickSize) + ", lot_size " + lotSize + ", min_quantity " + minQuantity
+                + ", min_fill_quantity " + minFillQuantity;
     }
 }

@@ -144,6 +144,10 @@ public enum Rule {
 
     /** Every posting, amend and fill meets its instrument's tick and lot size, and every posting its minimum quantity. */
     INSTRUMENT_RULES_HOLD("instruments"),
+    /** No fill, share or move of quota is below its instrument's minimum fill quantity. */
+    FILL_MEETS_INSTRUMENT_MINIMUM("instruments"),
+    /** No fill or amend leaves less than that of a posting. */
+    REMAINDER_MEETS_INSTRUMENT_MINIMUM("instruments"),
     /** No request that is sent after a delisting posts, amends or fills anything. */
     DELISTING_ENDS_TRADING("instruments"),
     /** A series of exports holds the final history, row by row. */

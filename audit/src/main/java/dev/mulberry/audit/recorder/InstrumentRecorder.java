@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class InstrumentRecorder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(InstrumentRecorder.class);
     private static final InstrumentRules RULES = new InstrumentRules(Prices.SCALE / 8, 100, 200);
+    private static final int MIN_FILL_QUANTITY = 200;
     private static final Duration REQUEST_INTERVAL = Duration.ofMillis(10);
     private static final Duration FINAL_LOAD_DURATION = Duration.ofSeconds(1);
     private static final int REQUESTS_PER_INVALID_VALUE = 8;
@@ -40,13 +41,17 @@ public final class InstrumentRecorder implements AutoCloseable {
     private final List<Session> traders = new ArrayList<>();
     private final MulberryClient client;
     private final Instrument instrument;
+    private final InstrumentRules rules;
     private final RandomGenerator random;
     private final FutureTask<?> loadTask;
     private long lastRequestId;
     private long lastPostingId;
 
     /** Starts the load, and orders the delisting after three quarters of {@code duration}. */
-    public InstrumentRecorder(ClusterConfiguration cluster, long seed, Duration duration) throws IOException {
+    public InstrumentRecorder(ClusterConfiguration cluster, long seed, Duration duration, boolean isUpgrade)
+            throws IOException {
+        // The previous release has no minimum fill quantity.
+        rules = RULES.withMinFillQuantity(isUpgrade ? 0 : MIN_FILL_QUANTITY);
         random = new SplittableRandom(seed);
         client = MulberryClient.create(cluster.getAuthorityCertificateFile());
         for (int site = 0; site < Protocol.MAX_SITE_COUNT; site++) {
@@ -56,7 +61,11 @@ public final class InstrumentRecorder implements AutoCloseable {
         instrument = market.instrument();
         new Administration(operators.getFirst())
                 .defineInstruments(List.of(new InstrumentDefinition(
-                        instrument.symbol(), RULES.tickSize(), (long) RULES.lotSize(), RULES.minQuantity())))
+                        instrument.symbol(),
+                        RULES.tickSize(),
+                        (long) RULES.lotSize(),
+                        RULES.minQuantity(),
+                        isUpgrade ? null : Long.valueOf(MIN_FILL_QUANTITY))))
                 .join();
         for (int site = 0; site < operators.size(); site++) {
             List<InetSocketAddress> addresses = cluster.getClientAddresses(site);
@@ -80,7 +89,7 @@ public final class InstrumentRecorder implements AutoCloseable {
     public InstrumentRecord finishLoad(int liveSite) throws InterruptedException, ExecutionException {
         loadTask.get();
         delistAtSite(liveSite).get();
-        InstrumentRecord record = new InstrumentRecord(instrument, RULES, lastRequestId + 1);
+        InstrumentRecord record = new InstrumentRecord(instrument, rules, lastRequestId + 1);
         sendRequests(FINAL_LOAD_DURATION);
         return record;
     }

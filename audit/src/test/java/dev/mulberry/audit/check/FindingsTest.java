@@ -185,6 +185,8 @@ class FindingsTest extends CheckFixture {
                 () -> builder.followCorruption = rows ->
                         Stream.concat(Stream.of(rows.getFirst()), rows.stream()).toList();
             case INSTRUMENT_RULES_HOLD -> () -> builder.instrumentRules = new InstrumentRules(1, 7, 1);
+            case FILL_MEETS_INSTRUMENT_MINIMUM -> () -> fillUnderMinimumOf50(/* orderQuantity= */ 40);
+            case REMAINDER_MEETS_INSTRUMENT_MINIMUM -> () -> fillUnderMinimumOf50(/* orderQuantity= */ 60);
             case DELISTING_ENDS_TRADING -> () -> builder.firstDelistedRequestId = 2;
             case EXPORT_IS_COMPLETE ->
                 () -> builder.export = new ExportRecord(
@@ -267,5 +269,12 @@ class FindingsTest extends CheckFixture {
         builder.wallOffsetNanos = wallOffset.toNanos();
         builder.timestampOffsetNanos = timestampOffset.toNanos();
         fillFromNewPosting(SITE_B, builder.sendOrder(SITE_B, 5));
+    }
+
+    private void fillUnderMinimumOf50(long orderQuantity) {
+        builder.instrumentRules = builder.instrumentRules.withMinFillQuantity(50);
+        Post post = builder.addPosting(SITE_A, 100);
+        builder.addFill(SITE_B, builder.sendOrder(SITE_B, orderQuantity), post);
+        builder.answerCancel(SITE_A, builder.sendCancel(SITE_A, post), ReportType.CANCELLED, orderQuantity);
     }
 }

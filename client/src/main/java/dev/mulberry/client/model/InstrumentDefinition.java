@@ -8,15 +8,23 @@ public record InstrumentDefinition(
         String symbol,
         @Nullable Long tickSize,
         @Nullable Long lotSize,
-        @Nullable Long minQuantity) {
+        @Nullable Long minQuantity,
+        @Nullable Long minFillQuantity) {
+    /** Creates a definition that keeps the minimum fill quantity. */
+    public InstrumentDefinition(
+            String symbol, @Nullable Long tickSize, @Nullable Long lotSize, @Nullable Long minQuantity) {
+        this(symbol, tickSize, lotSize, minQuantity, null);
+    }
+
     public boolean hasRules() {
-        return tickSize != null || lotSize != null || minQuantity != null;
+        return tickSize != null || lotSize != null || minQuantity != null || minFillQuantity != null;
     }
 
     public InstrumentRules updateRules(InstrumentRules current) {
         return new InstrumentRules(
                 tickSize == null ? current.tickSize() : tickSize,
                 lotSize == null ? current.lotSize() : Math.toIntExact(lotSize),
-                minQuantity == null ? current.minQuantity() : minQuantity);
+                minQuantity == null ? current.minQuantity() : minQuantity,
+                minFillQuantity == null ? current.minFillQuantity() : Math.toIntExact(minFillQuantity));
     }
 }

@@ -251,6 +251,15 @@ public final class Queries {
                     (id, details) -> new InstrumentDetails(
                             details.instrument(), rules, details.halted(), row.delisted() == BooleanType.TRUE));
         }
+        for (InstrumentListDecoder.FillRulesDecoder row : list.fillRules()) {
+            detailsById.computeIfPresent(
+                    row.instrumentId(),
+                    (id, details) -> new InstrumentDetails(
+                            details.instrument(),
+                            details.rules().withMinFillQuantity(row.minFillQuantity()),
+                            details.halted(),
+                            details.delisted()));
+        }
         return List.copyOf(detailsById.values());
     }
 

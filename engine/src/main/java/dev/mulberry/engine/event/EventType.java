@@ -130,6 +130,8 @@ public enum EventType {
     CUTOFFS_APPLIED(64, SITE, EPOCH),
     /** QUANTITY is the lot size of the origin's later postings. */
     LOT_SIZE_SET(53, INSTRUMENT_ID, QUANTITY),
+    /** QUANTITY is the minimum fill quantity of the origin's later postings, or 0. */
+    MIN_FILL_SET(71, INSTRUMENT_ID, QUANTITY),
     /** An amend is pending until SITE, the posting's home, executes it. */
     AMEND_REQUESTED(13, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, POSTING_SITE, PRICE, QUANTITY, SITE),
     /** An amend is pending because the home's share does not cover it. Each site freezes the posting. */
@@ -189,6 +191,11 @@ public enum EventType {
             QUANTITY_A,
             QUANTITY_B,
             QUANTITY_C),
+    /**
+     * An order that has QUANTITY left, and can use no less than MIN_QUANTITY, waits for the fills that one central book would give it
+     * from the postings on SIDE at PRICE or better. SITE is a peer that the origin does not reach, or {@link Event#UNKNOWN_SITE}.
+     */
+    FILLS_CLAIMED(72, INSTRUMENT_ID, SIDE, PRICE, QUANTITY, MIN_QUANTITY, PRIORITY_TIMESTAMP, SITE),
     /** Moves each item's quantity from the origin's share to the share of SITE. */
     TRANSFER(23, INSTRUMENT_ID, SITE),
     /** Once chosen, moves each item's quantity from the origin's share to its reserve. */

@@ -24,6 +24,7 @@ public final class Books {
     private static final int MINIMUM_COUNT = LAYOUT.addInt();
     private static final int FORMAT_1_POSTING_ROOT = LAYOUT.addInt();
     private static final int ORDER_ROOT = LAYOUT.addInt();
+    public static final int CLAIM_COUNT = LAYOUT.addInt();
     private static final int ISSUED_QUANTITY = LAYOUT.addLong();
     private static final int RETIRED_QUANTITY = LAYOUT.addLong();
 

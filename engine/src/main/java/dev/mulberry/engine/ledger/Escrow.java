@@ -131,6 +131,35 @@ public final class Escrow {
         return quantity >= postings.getMinQuantity(posting) || quantity == getRemaining(posting);
     }
 
+    /**
+     * Returns the instrument's minimum fill quantity for this posting, or 0. Every share, reserve and move is 0 or at least this, so
+     * the remainder is too, whatever the sites fill concurrently.
+     */
+    public long getMinFillQuantity(int posting) {
+        return postings.getMinQuantity(posting) == 0 ? 0 : lots.getMinFillQuantity(posting);
+    }
+
+    /** Returns the largest valid fill from this site's share; see {@link #computeFillQuantity}. */
+    public long computeLocalFillQuantity(int posting, long orderQuantity, long requiredQuantity) {
+        return computeFillQuantity(posting, getSpendableShare(posting), orderQuantity, requiredQuantity);
+    }
+
+    /**
+     * Returns the largest valid fill of up to {@code orderQuantity} from a share of {@code available}, or 0. A fill that is reduced to
+     * leave the minimum fill quantity is the order's last, so it must reach {@code requiredQuantity}.
+     */
+    public long computeFillQuantity(int posting, long available, long orderQuantity, long requiredQuantity) {
+        long quantity = Math.min(orderQuantity, available);
+        if (postings.getMinQuantity(posting) == 0) {
+            return quantity;
+        }
+        long maxPartialQuantity = available - lots.getMinFillQuantity(posting);
+        if (quantity < available && quantity > maxPartialQuantity) {
+            quantity = maxPartialQuantity >= requiredQuantity ? Math.max(0, maxPartialQuantity) : 0;
+        }
+        return isValidFillSize(posting, quantity) ? quantity : 0;
+    }
+
     /** Returns whether a park or release of the posting is not yet known to be chosen or void. */
     public boolean hasUndecidedMove(int posting) {
         return Cells.getInt(getAddress(posting), Postings.UNDECIDED_COUNT) > 0;
@@ -204,7 +233,7 @@ public final class Escrow {
 
     int openPosting(int origin, Event posted) {
         int posting = postings.createPosting(origin, posted);
-        lots.recordPosting(posting, origin, posted.getInstrumentId());
+        lots.recordPosting(posting, origin, posted.getInstrumentId(), posted.get(EventField.MIN_QUANTITY) > 0);
         Cells.setInt(getWritableAddress(posting), Postings.TRANSITION_COUNT, transitions.getCount());
         issueQuantity(posting, posted.get(EventField.QUANTITY));
         for (int site = 0; site < MAX_SITE_COUNT; site++) {

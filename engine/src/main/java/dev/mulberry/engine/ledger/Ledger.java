@@ -50,6 +50,9 @@ final class Ledger {
             }
             case LOT_SIZE_SET ->
                 escrow.getLots().setLoggedLotSize(origin, event.getInstrumentId(), event.getInt(EventField.QUANTITY));
+            case MIN_FILL_SET ->
+                escrow.getLots()
+                        .setLoggedMinFillQuantity(origin, event.getInstrumentId(), event.getInt(EventField.QUANTITY));
             case REPRICED, AMENDED -> applyAmended(origin, event);
             case REJECTED -> pending.removeAnswered(PendingRequests.KIND_FORWARDED_AMEND, origin, event);
             case AMEND_REQUESTED -> applyAmendRequested(origin, index, event);
@@ -101,6 +104,7 @@ final class Ledger {
                     POSTINGS_WITHDRAWN,
                     CUTOFFS_APPLIED,
                     QUOTA_REQUESTED,
+                    FILLS_CLAIMED,
                     FRONTIER_MARKER,
                     OPERATOR_CANCEL,
                     PRE_OPEN_STARTED,

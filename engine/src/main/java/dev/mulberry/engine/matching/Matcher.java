@@ -72,6 +72,13 @@ public final class Matcher {
         return countFills(order, order.getLimitRank(), order.getRequiredQuantity(), maxFillCount) > 0;
     }
 
+    /** Returns whether the shares up to {@code maxRank} cover all that the order has left. */
+    public boolean isFillableInFull(Order order, long maxRank) {
+        return state.books().hasMinimums(order.getBook())
+                ? countFills(order, maxRank, order.getRemaining(), MAX_FILLS_TO_MINIMUM) > 0
+                : trees.sumThrough(order.getBook(), Postings.WEIGHT_TRADABLE, maxRank) >= order.getRemaining();
+    }
+
     /** Fills an order that {@link #isFillable}, under the rules that have no work limit. */
     public void fillWithoutLimit(Order order) {
         fillOrder(order, order.getLimitRank(), Integer.MAX_VALUE);
@@ -144,6 +151,7 @@ public final class Matcher {
         walkResult = MatchResult.COMPLETE;
         MatchResult resultAtLimit = MatchResult.OVER_LIMIT;
         long initialRemaining = order.getRemaining();
+        long required = order.getRequiredQuantity();
         long remaining = initialRemaining;
         int fillCount = 0;
         int skippedCount = 0;
@@ -156,8 +164,9 @@ public final class Matcher {
                 break;
             }
             creditReclaimedReserve(posting);
-            long quantity = Math.min(remaining, escrow.getSpendableShare(posting));
-            if (!escrow.isValidFillSize(posting, quantity)) {
+            long quantity =
+                    escrow.computeLocalFillQuantity(posting, remaining, required - (initialRemaining - remaining));
+            if (quantity == 0 && postings.getMinQuantity(posting) > 0) {
                 skippedCount++;
             } else if (escrow.hasPredecessorBalances(posting)) {
                 // A scan is removing such shares, so a later walk gets further.
@@ -177,7 +186,8 @@ public final class Matcher {
         return 0;
     }
 
-    private void logFill(Order order, int posting, long quantity) {
+    /** Logs a fill that the caller has found valid. The caller flushes the quota moves that follow from it. */
+    public void logFill(Order order, int posting, long quantity) {
         order.addFill(quantity);
         postings.setExpectedPosting(posting);
         log.append(order.beginEvent(log, EventType.FILL)

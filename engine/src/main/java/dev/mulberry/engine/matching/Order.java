@@ -102,13 +102,22 @@ public final class Order {
 
     /** Returns the highest rank that is within both the order's limit and its price protection bound of {@code referenceRank}. */
     public long computeProtectedRank(long referenceRank) {
-        if (referenceRank >= limitRank || priceProtectionBps >= Protocol.NO_PRICE_PROTECTION_BPS) {
+        if (referenceRank >= limitRank || !hasPriceProtection()) {
             return limitRank;
         }
         long price = Math.abs(referenceRank);
         long bound =
                 price / BPS_PER_UNIT * priceProtectionBps + price % BPS_PER_UNIT * priceProtectionBps / BPS_PER_UNIT;
         return referenceRank + Math.min(bound, limitRank - referenceRank);
+    }
+
+    public boolean hasPriceProtection() {
+        return priceProtectionBps < Protocol.NO_PRICE_PROTECTION_BPS;
+    }
+
+    /** Returns whether the client has chosen to accept worse prices than by default. */
+    public boolean hasWideProtectionBound() {
+        return priceProtectionBps > IMPLIED_PRICE_PROTECTION_BPS;
     }
 
     int getQuotaWaitMillis() {

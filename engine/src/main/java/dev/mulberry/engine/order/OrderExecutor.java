@@ -2,6 +2,8 @@ package dev.mulberry.engine.order;
 
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
+import dev.mulberry.engine.block.BlockClaims;
+import dev.mulberry.engine.block.BlockMatcher;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.Postings;
@@ -55,6 +57,8 @@ final class OrderExecutor {
         KEEP_WAITING,
         SUSPENDED,
         REQUEST_PLANNED,
+        /** The order claims the fills that it lacks. */
+        CLAIM_PLANNED,
         /** Quota exists, but a request would not bring it. */
         UNOBTAINABLE,
         SOLD_OUT,
@@ -74,6 +78,8 @@ final class OrderExecutor {
     private final QuotaMover mover;
     private final SearchLimit search;
     private final PriceProtection protection;
+    private final BlockMatcher blockMatcher;
+    private final BlockClaims claims;
     private final AccountPacer pacer;
     private final Order waitingOrder = new Order();
 
@@ -91,7 +97,9 @@ final class OrderExecutor {
             QuotaRequester requester,
             QuotaMover mover,
             SearchLimit search,
-            PriceProtection protection) {
+            PriceProtection protection,
+            BlockMatcher blockMatcher,
+            BlockClaims claims) {
         this.state = state;
         postings = state.postings();
         clock = state.clock();
@@ -103,6 +111,8 @@ final class OrderExecutor {
         this.mover = mover;
         this.search = search;
         this.protection = protection;
+        this.blockMatcher = blockMatcher;
+        this.claims = claims;
         pacer = new AccountPacer(state);
     }
 
@@ -185,7 +195,33 @@ final class OrderExecutor {
     }
 
     private Outcome matchAndPlan(Order order, int row, long quantityAhead, Discount discount) {
-        MatchResult result = matchOrder(order, row == NO_ROW || clock.getShardTimeNanos() < getWaitEndNanos(row));
+        boolean mayWait = row == NO_ROW || clock.getShardTimeNanos() < getWaitEndNanos(row);
+        BlockMatcher.Result result = mayWait ? blockMatcher.matchOrder(order, row) : BlockMatcher.Result.MATCH_SHARES;
+        if (order.getRemaining() == 0) {
+            return Outcome.FILLED;
+        }
+        if (result == BlockMatcher.Result.MATCH_SHARES) {
+            return matchSharesAndPlan(order, row, mayWait, quantityAhead, discount);
+        }
+        if (result == BlockMatcher.Result.SUSPENDED) {
+            return Outcome.SUSPENDED;
+        }
+        awaitsBetterPrice = sumTradable(order, order.getLimitRank()) > 0;
+        if (row != NO_ROW && hasCurrentTimer(row)) {
+            return Outcome.KEEP_WAITING;
+        }
+        if (result == BlockMatcher.Result.CLAIM) {
+            return Outcome.CLAIM_PLANNED;
+        }
+        // An order that would otherwise expire takes the local shares, whichever order they were meant for.
+        if (!order.isDay() && matcher.isFillable(order, Matcher.MAX_FILLS_TO_MINIMUM)) {
+            return matchSharesAndPlan(order, row, mayWait, quantityAhead, discount);
+        }
+        return Outcome.UNOBTAINABLE;
+    }
+
+    private Outcome matchSharesAndPlan(Order order, int row, boolean mayWait, long quantityAhead, Discount discount) {
+        MatchResult result = matchOrder(order, /* isProtected= */ mayWait);
         if (order.getRemaining() > 0 && result == MatchResult.COMPLETE) {
             if (row != NO_ROW && hasCurrentTimer(row)) {
                 return Outcome.KEEP_WAITING;
@@ -330,7 +366,7 @@ final class OrderExecutor {
         if (reason != Reason.NONE) {
             order.logExpiry(log, reason);
         }
-        if (reason == Reason.NO_LOCAL_QUOTA) {
+        if (reason == Reason.NO_LOCAL_QUOTA && !claims.hasRemoteClaims(order.getBook())) {
             requester.prefetchQuota(order);
         }
         return reason != Reason.NONE;
@@ -347,7 +383,7 @@ final class OrderExecutor {
             case FILLED, KEEP_WAITING -> Reason.NONE;
             case SUSPENDED ->
                 pacer.getDelayNanos(order.getAccountId()) > MAX_SUSPENSION_NANOS ? Reason.OVERLOADED : Reason.NONE;
-            case REQUEST_PLANNED -> mayWait ? Reason.NONE : Reason.NO_LOCAL_QUOTA;
+            case REQUEST_PLANNED, CLAIM_PLANNED -> mayWait ? Reason.NONE : Reason.NO_LOCAL_QUOTA;
             case UNOBTAINABLE -> Reason.NO_LOCAL_QUOTA;
             case TIMED_OUT -> Reason.OVERLOADED;
             case SOLD_OUT -> Reason.SOLD_OUT;
@@ -371,6 +407,9 @@ final class OrderExecutor {
             if (search.needsLongSearch()) {
                 suspendOrder(row);
             }
+        } else if (outcome == Outcome.CLAIM_PLANNED) {
+            setTimer(row, claims.logClaim(row, order));
+            claims.serveClaims(order.getBook());
         } else if (outcome == Outcome.UNOBTAINABLE) {
             // Whatever keeps a resting order from quota that exists can end without any change to its book.
             setTimer(row, clock.computeNextTick(POLL_INTERVAL_NANOS));

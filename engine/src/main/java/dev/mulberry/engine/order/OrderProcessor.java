@@ -2,6 +2,8 @@ package dev.mulberry.engine.order;
 
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
+import dev.mulberry.engine.block.BlockClaims;
+import dev.mulberry.engine.block.BlockMatcher;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
@@ -49,6 +51,7 @@ public final class OrderProcessor {
     private final BookReviewer reviewer;
     private final Version3OrderRules version3Rules;
     private final QuotaGranter quotaGranter;
+    private final BlockClaims claims;
     private final ReserveAllocator reserveAllocator;
     private final Policies policies;
     private final QuotaMover mover;
@@ -68,10 +71,12 @@ public final class OrderProcessor {
         Matcher matcher = new Matcher(state, log, search, this::onLocalFill);
         QuotaRequester quotaRequester = new QuotaRequester(state, log, orders, policies, mover, search);
         quotaGranter = new QuotaGranter(state, orders, policies, quotaRequester, mover, search);
-        reserveAllocator = new ReserveAllocator(
-                state, orders, policies.getForecast(), policies.getBlockDetector(), quotaRequester, mover);
+        reserveAllocator = new ReserveAllocator(state, orders, policies, quotaRequester, mover);
         PriceProtection protection = new PriceProtection(state, policies, mover, search, matcher);
-        executor = new OrderExecutor(state, log, orders, matcher, quotaRequester, mover, search, protection);
+        claims = new BlockClaims(state, log, orders, matcher, mover, quotaRequester, search);
+        BlockMatcher blockMatcher = new BlockMatcher(state, orders, policies, matcher, mover, search, claims);
+        executor = new OrderExecutor(
+                state, log, orders, matcher, quotaRequester, mover, search, protection, blockMatcher, claims);
         reviewer = new BookReviewer(state, orders, executor);
         version3Rules = new Version3OrderRules(state, log, orders, matcher, quotaRequester, mover);
     }
@@ -115,19 +120,22 @@ public final class OrderProcessor {
 
     /** Sees every imported event after the ledger. Those of an unavailable site are a backlog, too old to act on. */
     public void onImportedEvent(int origin, Event event, int filledBook) {
-        if (filledBook != NO_ROW && state.contacts().isAvailable(origin) && log.canAppend()) {
-            policies.getForecast().recordFill(filledBook, origin, event.get(EventField.QUANTITY));
-        }
-        boolean isRequest = event.getType() == EventType.QUOTA_REQUESTED;
-        if ((!isRequest && !event.hasFlag(Event.FLAG_FIRST))
-                || !state.contacts().isAvailable(origin)
-                || !log.canAppend()) {
+        if (!state.contacts().isAvailable(origin) || !log.canAppend()) {
             return;
         }
-        if (isRequest) {
-            quotaGranter.serveRequest(origin, event);
-        } else {
+        if (filledBook != NO_ROW) {
+            policies.getForecast().recordFill(filledBook, origin, event.get(EventField.QUANTITY));
+            claims.recordFill(filledBook, origin, event);
+        }
+        if (event.hasFlag(Event.FLAG_FIRST)) {
             recordRemoteOrder(origin, event, filledBook);
+            return;
+        }
+        switch (event.getType()) {
+            case QUOTA_REQUESTED -> quotaGranter.serveRequest(origin, event);
+            case FILLS_CLAIMED -> claims.recordClaim(origin, event);
+            case ORDER_EXPIRED, ORDER_CANCELLED -> claims.recordOrderEnd(origin, event);
+            default -> {}
         }
     }
 
@@ -214,7 +222,7 @@ public final class OrderProcessor {
 
     private void recordOrder(int book, int site, long quantity) {
         policies.getForecast().recordOrder(book, site, quantity);
-        reserveAllocator.onOrder(book, quantity);
+        reserveAllocator.onOrder(book, site, quantity);
     }
 
     private void reviewWaitingOrders(int book) {
@@ -224,6 +232,9 @@ public final class OrderProcessor {
     }
 
     private void reviewBook(int book) {
+        if (claims.hasRemoteClaims(book)) {
+            claims.runServingStep(book);
+        }
         if (orders.findBest(book) != NO_ROW
                 && !state.controls().isHalted(state.books().getInstrumentId(book))) {
             if (state.hasRowBudget()) {

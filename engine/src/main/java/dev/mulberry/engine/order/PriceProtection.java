@@ -54,14 +54,16 @@ final class PriceProtection {
                 continue;
             }
             matcher.creditReclaimedReserve(posting);
-            long spendable =
-                    escrow.hasPredecessorBalances(posting) ? 0 : Math.min(remaining, escrow.getSpendableShare(posting));
+            long share = escrow.hasPredecessorBalances(posting) ? 0 : escrow.getSpendableShare(posting);
+            long spendable = escrow.getMinFillQuantity(posting) == 0
+                    ? Math.min(remaining, share)
+                    : escrow.computeFillQuantity(posting, share, remaining, 1);
             if (spendable < remaining) {
                 if (order.computeProtectedRank(postings.getRank(posting)) == order.getLimitRank()) {
                     return NO_ROW;
                 }
-                long quantity = Math.min(remaining, spendable + sumObtainableQuota(order, posting));
-                if (quantity > spendable && escrow.isValidFillSize(posting, quantity)) {
+                if (escrow.computeFillQuantity(posting, share + sumObtainableQuota(order, posting), remaining, 1)
+                        > spendable) {
                     return posting;
                 }
             }

@@ -2,7 +2,6 @@ package dev.mulberry.engine.policy;
 
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
-import dev.mulberry.engine.command.PolicyKind;
 import dev.mulberry.engine.ledger.Books;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
@@ -22,6 +21,9 @@ public final class BlockDetector {
 
     /** The shard's assumption changes when its score reaches this or 0. */
     private static final int MAX_SCORE = 16;
+
+    /** A whole posting fills a third of all orders locally, and equal shares all small ones. So a few small orders outweigh the blocks. */
+    private static final int SMALL_ORDER_WEIGHT = 3;
 
     /** A holding below this fraction of the mean posting fills few blocks, and is parked as usual. */
     private static final double MIN_USEFUL_FRACTION = 0.4;
@@ -53,7 +55,8 @@ public final class BlockDetector {
         if ((hasHistory && !hasLargeMean) || postingCount == 0 || !isEnabled()) {
             return false;
         }
-        int change = isBlock((double) quantity, postingCount, localHolding, postingQuantity) ? 1 : -1;
+        int change =
+                isBlock((double) quantity, postingCount, localHolding, postingQuantity) ? 1 : -getSmallOrderWeight();
         if (hasLargeMean) {
             bookRecords.set(
                     book,
@@ -93,11 +96,17 @@ public final class BlockDetector {
                 && quantity * MAX_SITE_COUNT * postingCount > localHolding;
     }
 
+    private int getSmallOrderWeight() {
+        return ForecastFeature.SIZE_AWARE_PARKING.isEnabled(state.controls(), OrderSizes.FIRST_RULES_VERSION)
+                ? SMALL_ORDER_WEIGHT
+                : 1;
+    }
+
     private boolean hasHistory(int book) {
         return forecast.getOrderCount(book) >= MIN_HISTORY_ORDER_COUNT;
     }
 
-    private long getMeanPostingQuantity(int book) {
+    long getMeanPostingQuantity(int book) {
         return state.books().getIssuedQuantity(book) / Math.max(1, getPostingCount(book));
     }
 
@@ -106,8 +115,6 @@ public final class BlockDetector {
     }
 
     private boolean isEnabled() {
-        return state.controls().getRulesVersion() >= FIRST_RULES_VERSION
-                && state.controls().getPolicyKind() == PolicyKind.FORECAST
-                && (state.controls().getDisabledFeatures() & ForecastFeature.BLOCKS.getBit()) == 0;
+        return ForecastFeature.BLOCKS.isEnabled(state.controls(), FIRST_RULES_VERSION);
     }
 }

@@ -129,7 +129,7 @@ public final class DemandForecast {
                 + getAverage(address, ORDER_COUNTS + 2);
     }
 
-    private float getNanosSinceLastOrder(int book) {
+    float getNanosSinceLastOrder(int book) {
         return (float) (clock.getShardTimeNanos() - Cells.get(getAddress(book), LAST_ORDER_NANOS));
     }
 

@@ -1,5 +1,8 @@
 package dev.mulberry.engine.policy;
 
+import dev.mulberry.engine.command.PolicyKind;
+import dev.mulberry.engine.site.Controls;
+
 /** The ingredients of {@link ForecastPolicy}. Each can be disabled to measure its gain; see journal/decisions/rebalancing.md. */
 public enum ForecastFeature {
     /** Split a new posting by each site's demand. */
@@ -16,8 +19,16 @@ public enum ForecastFeature {
     GATHERING(1 << 5),
     /** After refusing an order, fetch quota for the next ones. */
     PREFETCH(1 << 6),
-    /** In a book that trades in blocks, keep a new posting whole, and park no holding that could fill a block. */
-    BLOCKS(1 << 7);
+    /** In a book that trades in blocks, keep a new posting whole at one site. */
+    BLOCKS(1 << 7),
+    /** An order that must wait claims the fills of one central book, and takes no part of one earlier. */
+    WHOLE_FILLS(1 << 8),
+    /**
+     * Where orders are large beside the postings, each site keeps a quarter of every posting in its share. Disabling it parks
+     * {@code park_percent} of them too: more can then be reclaimed in a cut, and fewer fills are local. Do that if recovery matters more
+     * than a round trip per order; see journal/decisions/size-aware-parking.md.
+     */
+    SIZE_AWARE_PARKING(1 << 9);
 
     private final int bit;
 
@@ -28,5 +39,12 @@ public enum ForecastFeature {
     /** Returns the feature's bit in {@code PolicySettings.disabledFeatures}. */
     public int getBit() {
         return bit;
+    }
+
+    /** Returns whether the shard runs {@link ForecastPolicy} with this feature, under rules that have it. */
+    boolean isEnabled(Controls controls, int firstRulesVersion) {
+        return controls.getRulesVersion() >= firstRulesVersion
+                && controls.getPolicyKind() == PolicyKind.FORECAST
+                && (controls.getDisabledFeatures() & bit) == 0;
     }
 }

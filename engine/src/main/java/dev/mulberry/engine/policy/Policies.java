@@ -10,7 +10,10 @@ import dev.mulberry.engine.site.Sites;
 
 /** Holds every policy, so that an operator can switch between them, and turns split weights into valid shares. */
 public final class Policies {
+    private static final int CLAIM_RULES_VERSION = 6;
+
     private final DemandForecast forecast;
+    private final OrderSizes orderSizes;
     private final ForecastPolicy forecastPolicy;
     private final BlockDetector blockDetector;
     private final ShardState state;
@@ -18,6 +21,7 @@ public final class Policies {
     public Policies(ShardState state, WaitingOrders orders, QuotaMover mover) {
         this.state = state;
         forecast = new DemandForecast(state);
+        orderSizes = new OrderSizes(state, forecast);
         blockDetector = new BlockDetector(state, forecast);
         forecastPolicy = new ForecastPolicy(state, orders, forecast, mover);
     }
@@ -39,6 +43,29 @@ public final class Policies {
         return forecast;
     }
 
+    public OrderSizes getOrderSizes() {
+        return orderSizes;
+    }
+
+    /** Returns whether the book's orders may claim fills. Where a peer is likely to sell first, those fills would not last. */
+    public boolean allowsClaims(int book) {
+        int localSite = state.getLocalSite();
+        return ForecastFeature.WHOLE_FILLS.isEnabled(state.controls(), CLAIM_RULES_VERSION)
+                && forecastPolicy.allowsGathering()
+                && !(forecast.isBusy(book)
+                        && (expectsOrders(book, Sites.getFirstPeer(localSite))
+                                || expectsOrders(book, Sites.getSecondPeer(localSite))));
+    }
+
+    /** Returns whether an order of {@code quantity} waits for whole fills even if several local ones would cover it. */
+    public boolean isBlock(int book, long quantity) {
+        return orderSizes.expectsLargeOrders(book) || orderSizes.isBlock(book, quantity);
+    }
+
+    private boolean expectsOrders(int book, int peer) {
+        return forecast.getOrderCount(book, peer) >= 1;
+    }
+
     /**
      * Sets the shares of a POSTED event. Whatever the weights, they sum to its quantity, each is 0 or at least its
      * minimum, and an unavailable site gets none.
@@ -48,6 +75,8 @@ public final class Policies {
         int home = state.getLocalSite();
         int sites = state.contacts().getAvailableSites();
         long minQuantity = posted.get(EventField.MIN_QUANTITY);
+        // A share of 1.5 times this quantity could fill an order of that quantity only after a transfer.
+        long minFillQuantity = state.escrow().getLots().getLoggedMinFillQuantity(home, posted.getInstrumentId());
         long unassigned = posted.get(EventField.QUANTITY);
         double unassignedWeight = 0;
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
@@ -63,6 +92,7 @@ public final class Policies {
                 double weight = policy.getSplitWeight(book, site);
                 long share = Math.clamp((long) (unassigned * weight / unassignedWeight), 0, unassigned);
                 share = state.controls().getInstruments().roundDownToLot(posted.getInstrumentId(), share);
+                share -= minFillQuantity == 0 ? 0 : share % minFillQuantity;
                 unassignedWeight -= weight;
                 if (share >= minQuantity) {
                     share = unassigned - share < minQuantity ? unassigned : share;

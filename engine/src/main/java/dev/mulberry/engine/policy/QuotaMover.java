@@ -51,21 +51,22 @@ public final class QuotaMover {
 
     /** Gives share to another site and returns the quantity given. */
     public long transferShare(int posting, int recipient, long quantity) {
-        boolean allowed = recipient != localSite && isValidRecipient(recipient) && isMovable(posting);
+        boolean allowed = recipient != localSite && isValidRecipient(recipient) && isMovable(posting, recipient);
         return allowed ? shareBatch.addItem(EventType.TRANSFER, posting, recipient, quantity) : 0;
     }
 
     /** Moves share to the reserve and returns the quantity parked. */
     public long parkShare(int posting, long quantity) {
-        return isReserveUsable() && isMovable(posting)
+        return isReserveUsable() && isMovable(posting, localSite)
                 ? shareBatch.addItem(EventType.PARK, posting, localSite, quantity)
                 : 0;
     }
 
     /** Moves reserve to a site's share and returns the quantity. A frozen posting's reserve can only return here. */
     public long releaseReserve(int posting, int recipient, long quantity) {
-        boolean movable =
-                recipient == localSite ? !postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED) : isMovable(posting);
+        boolean movable = recipient == localSite
+                ? !postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED)
+                : isMovable(posting, recipient);
         boolean allowed =
                 movable && escrow.getReleasableReserve(posting) > 0 && isReserveUsable() && isValidRecipient(recipient);
         return allowed ? reserveBatch.addItem(EventType.RELEASE, posting, recipient, quantity) : 0;
@@ -79,7 +80,7 @@ public final class QuotaMover {
 
     /**
      * Moves about {@code quantity} of a book to the share of {@code recipient}, which may be this site, best price
-     * first, and flushes. A posting with a minimum moves whole, and only if an order of {@code orderQuantity} can fill it.
+     * first, and flushes. A posting with a dealer's minimum moves whole, and only if an order of {@code orderQuantity} can fill it.
      */
     public void moveBestQuota(
             int book, long limitRank, long orderQuantity, int recipient, long quantity, SearchLimit search) {
@@ -111,7 +112,7 @@ public final class QuotaMover {
                 && search.tryVisitRow(visitedCount++)) {
             long moved = 0;
             if (escrow.isValidFillSize(posting, Math.min(orderQuantity, escrow.getRemaining(posting)))) {
-                long proposed = postings.getMinQuantity(posting) > 0
+                long proposed = postings.getMinQuantity(posting) > escrow.getMinFillQuantity(posting)
                         ? Long.MAX_VALUE
                         : state.controls().getInstruments().roundUpToLot(postings.getInstrumentId(posting), missing);
                 moved = moveQuota(
@@ -141,9 +142,28 @@ public final class QuotaMover {
         reserveBatch.flush();
     }
 
-    /** After acknowledging a cancel or a reduction, a site must leave its quota where the requester believes it is. */
-    private boolean isMovable(int posting) {
-        return !postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED | Postings.FLAG_FROZEN);
+    /** After acknowledging a cancel or a reduction, a site must leave its quota where the requester believes it is. Under a minimum fill quantity, the home retires only its own share, and so collects the others. */
+    private boolean isMovable(int posting, int recipient) {
+        if (!postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED | Postings.FLAG_FROZEN)) {
+            return true;
+        }
+        return !postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED)
+                && escrow.getMinFillQuantity(posting) > 0
+                && recipient == postings.getHome(posting)
+                && recipient != localSite;
+    }
+
+    /** Makes a move and what it leaves each 0 or at least {@code minFillQuantity}. A park shrinks, and what an order awaits grows. */
+    private static long applyMinFillQuantity(EventType type, long minFillQuantity, long quantity, long available) {
+        if (minFillQuantity == 0 || quantity == 0 || quantity == available) {
+            return quantity;
+        }
+        if (type == EventType.PARK) {
+            long parked = Math.min(quantity, available - minFillQuantity);
+            return parked < minFillQuantity ? 0 : parked;
+        }
+        long moved = Math.max(quantity, minFillQuantity);
+        return available - moved < minFillQuantity ? available : moved;
     }
 
     private boolean isValidRecipient(int site) {
@@ -171,6 +191,7 @@ public final class QuotaMover {
             long quantity = proposedQuantity >= available
                     ? available
                     : state.controls().getInstruments().roundDownToLot(instrumentId, Math.max(0, proposedQuantity));
+            quantity = applyMinFillQuantity(type, escrow.getMinFillQuantity(posting), quantity, available);
             if (quantity == 0) {
                 return 0;
             }

@@ -124,8 +124,13 @@ public final class QuotaRequester {
     /** Carries out the last plan for the waiting order in {@code row}, and returns the shard time at which to ask again. */
     public long sendRequest(int row, Order order) {
         executePlan(order, order.getRequiredQuantity(), orders.getTimestamp(row));
+        return computeRetryNanos(row, RETRY_MARGIN_NANOS);
+    }
+
+    /** Counts a request of the waiting order in {@code row}, and returns the shard time at which to ask again. */
+    public long computeRetryNanos(int row, long marginNanos) {
         int doublingCount = Math.clamp(orders.countRequest(row) - (long) PROMPT_RETRY_COUNT, 0, MAX_RETRY_DOUBLINGS);
-        long intervalNanos = (state.getMaxRoundTripNanos() + RETRY_MARGIN_NANOS) << doublingCount;
+        long intervalNanos = (state.getMaxRoundTripNanos() + marginNanos) << doublingCount;
         boolean isCapped = state.controls().getRulesVersion() >= RETRY_CAP_RULES_VERSION;
         return state.clock().getShardTimeNanos()
                 + (isCapped ? Math.min(intervalNanos, MAX_RETRY_NANOS) : intervalNanos);
@@ -263,10 +268,11 @@ public final class QuotaRequester {
                         ? escrow.getHolding(posting, site) - (site == localSite ? spendable : 0)
                         : 0;
             }
-            long quantity = Math.min(remaining, spendable + supply[0] + supply[1] + supply[2]);
-            if (quantity > 0 && escrow.isValidFillSize(posting, quantity)) {
+            long required = order.getRequiredQuantity() - (order.getRemaining() - remaining);
+            long quantity = escrow.computeFillQuantity(posting, spendable + sumSupply(), remaining, required);
+            if (quantity > 0) {
                 remaining -= quantity;
-                assignToSites(quantity - spendable);
+                assignToSites(quantity == spendable ? 0 : quantity + escrow.getMinFillQuantity(posting) - spendable);
             } else {
                 skippedCount++;
             }

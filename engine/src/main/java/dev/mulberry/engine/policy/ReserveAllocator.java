@@ -30,6 +30,12 @@ public final class ReserveAllocator {
     /** The share covers the forecast demand of this many idle intervals. */
     private static final double KEPT_INTERVAL_COUNT = 5;
 
+    /**
+     * A review transfers quota only within this many idle intervals of an order or a scan. Sites can classify a book differently, and
+     * would otherwise undo each other's transfers without end.
+     */
+    private static final double TRANSFER_INTERVAL_COUNT = 2.5;
+
     /** A surplus below this fraction of the holding is not worth an event. */
     private static final double MIN_SURPLUS_FRACTION = 0.25;
 
@@ -43,6 +49,9 @@ public final class ReserveAllocator {
     private final WaitingOrders orders;
     private final DemandForecast forecast;
     private final BlockDetector blockDetector;
+    private final OrderSizes orderSizes;
+    private final BlockShares blockShares;
+    private final QuarterShares quarterShares;
     private final QuotaRequester requester;
     private final QuotaMover mover;
     private final CacheLineLoader loader;
@@ -53,6 +62,7 @@ public final class ReserveAllocator {
 
     private final RowQueue reviewQueue;
     private long nextReviewNanos;
+    private long lastScanNanos;
 
     /** Visits every book after the shard has begun or ceased to assume blocks. */
     private final RowScan blockScan;
@@ -61,14 +71,12 @@ public final class ReserveAllocator {
     private int prefetchedBookCount;
 
     public ReserveAllocator(
-            ShardState state,
-            WaitingOrders orders,
-            DemandForecast forecast,
-            BlockDetector blockDetector,
-            QuotaRequester requester,
-            QuotaMover mover) {
+            ShardState state, WaitingOrders orders, Policies policies, QuotaRequester requester, QuotaMover mover) {
         this.requester = requester;
-        this.blockDetector = blockDetector;
+        blockDetector = policies.getBlockDetector();
+        orderSizes = policies.getOrderSizes();
+        blockShares = new BlockShares(state, mover);
+        quarterShares = new QuarterShares(state, mover);
         blockScan = new RowScan(
                 state.store(), "reserveAllocator.blockScan", state.books().getRows());
         this.state = state;
@@ -76,12 +84,13 @@ public final class ReserveAllocator {
         trees = postings.getTrees();
         escrow = state.escrow();
         this.orders = orders;
-        this.forecast = forecast;
+        forecast = policies.getForecast();
         this.mover = mover;
         loader = state.store().getLoader();
         state.store()
                 .addScalar("reserveAllocator.nextReviewNanos", () -> nextReviewNanos, value -> nextReviewNanos = value);
         nextReviewNanos = Long.MAX_VALUE;
+        state.store().addScalar("reserveAllocator.lastScanNanos", () -> lastScanNanos, value -> lastScanNanos = value);
         localSite = state.getLocalSite();
         bookRecords = state.books().getRecords();
         reviewQueue = new RowQueue(state.store(), "reserveAllocator.reviewQueue", 1);
@@ -113,9 +122,13 @@ public final class ReserveAllocator {
         }
     }
 
-    public void onOrder(int book, long quantity) {
-        if (blockDetector.recordOrder(book, quantity)) {
+    public void onOrder(int book, int site, long quantity) {
+        boolean hasBlockAssumptionChanged = blockDetector.recordOrder(book, quantity);
+        if (orderSizes.recordOrder(book, site, quantity) || hasBlockAssumptionChanged) {
             blockScan.restart();
+        }
+        if (hasSizedShares(book)) {
+            scheduleReview(book);
         }
     }
 
@@ -127,6 +140,7 @@ public final class ReserveAllocator {
     public void reviewNextBook() {
         if (blockScan.isActive()) {
             int scannedBook = blockScan.takeNextRow();
+            lastScanNanos = state.clock().getShardTimeNanos();
             if (!releaseIfBlock(scannedBook)) {
                 scheduleReview(scannedBook);
             }
@@ -145,6 +159,12 @@ public final class ReserveAllocator {
         long minSurplus = (long) (holding * MIN_SURPLUS_FRACTION);
         long idleShare = (long) (holding * getKeptFraction());
         long demand = forecast.forecastQuantity(book, localSite, (long) (KEPT_INTERVAL_COUNT * getIntervalNanos()));
+        if (hasSizedShares(book)) {
+            if (sizeShares(book, demand)) {
+                scheduleReview(book);
+            }
+            return;
+        }
         long tradable = trees.getTotal(book, Postings.WEIGHT_TRADABLE);
         if (tradable - idleShare <= minSurplus || !mover.isReserveUsable()) {
             return;
@@ -155,6 +175,34 @@ public final class ReserveAllocator {
                 || parkSurplus(book, demand, idleShare)) {
             scheduleReview(book);
         }
+    }
+
+    /** Returns whether the book's shares follow the size of its orders, not {@code park_percent} alone. */
+    private boolean hasSizedShares(int book) {
+        return orderSizes.expectsLargeOrders(book) && isSizeAware();
+    }
+
+    private boolean isSizeAware() {
+        return ForecastFeature.SIZE_AWARE_PARKING.isEnabled(state.controls(), OrderSizes.FIRST_RULES_VERSION);
+    }
+
+    /** Returns whether the book needs another review. */
+    private boolean sizeShares(int book, long demand) {
+        if (orders.hasOrderWithTimer(book) || hasRecentPrefetch(book)) {
+            return true;
+        }
+        double idleNanos = forecast.getNanosSinceLastOrder(book);
+        boolean mayTransfer = Math.min(idleNanos, (double) (state.clock().getShardTimeNanos() - lastScanNanos))
+                <= TRANSFER_INTERVAL_COUNT * getIntervalNanos();
+        boolean isUnsettled = idleNanos < getIntervalNanos();
+        if (blockDetector.expectsBlocks(book, blockDetector.getMeanPostingQuantity(book))) {
+            blockShares.arrangeBook(book, getKeptFraction(), mayTransfer);
+            return isUnsettled;
+        }
+        if (mayTransfer) {
+            quarterShares.supplyPeers(book);
+        }
+        return quarterShares.sizeShares(book, demand, getKeptFraction()) || isUnsettled;
     }
 
     private void prefetchDueBooks() {
@@ -171,7 +219,7 @@ public final class ReserveAllocator {
 
     /** Releases the book's reserve if this site could then fill a block, and returns whether it could. */
     private boolean releaseIfBlock(int book) {
-        if (!blockDetector.holdsBlock(book)) {
+        if (isSizeAware() || !blockDetector.holdsBlock(book)) {
             return false;
         }
         int posting = trees.findFirstWeighted(book, localSite);

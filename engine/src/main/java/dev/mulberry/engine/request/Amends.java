@@ -28,6 +28,9 @@ import dev.mulberry.protocol.RequestIdOrder;
  * <p>A reduction that the home's share does not cover freezes the posting. A site that has acknowledged the freeze leaves
  * its share alone and releases its reserve into it, so the home can then retire from that share directly.
  *
+ * <p>Under a minimum fill quantity, retiring from several shares could leave each too small, and issuing their sum to the home would
+ * oversell if the home were then lost. So the sites transfer their frozen quota to the home, which retires only from its own share.
+ *
  * <p>A lost home may have executed the amends that its successor inherits, and sold what they issued. The successor puts such an
  * increase in doubt.
  */
@@ -94,6 +97,10 @@ final class Amends {
             rejectReduction(row, amend, Reason.TARGET_CLOSED);
             return;
         }
+        if (violatesMinFill(amend, posting)) {
+            rejectReduction(row, amend, Reason.INVALID_QUANTITY);
+            return;
+        }
         // The other survivor may already have put a retired site's share in doubt.
         int frozenSites = pending.getAcknowledgingSites(row) & membership.getActiveSites();
         if (escrow.hasUndecidedMove(posting) || !tryAmendTotal(amend, posting, frozenSites)) {
@@ -154,6 +161,8 @@ final class Amends {
                     .set(EventField.QUANTITY, escrow.getPostedQuantity(posting)));
         } else if (isInherited && exceedsPendingReduction(amend, posting)) {
             amend.reject(log, Reason.SITE_RETIRED);
+        } else if (violatesMinFill(amend, posting)) {
+            amend.reject(log, Reason.INVALID_QUANTITY);
         } else {
             long increase = amend.quantity - escrow.getPostedQuantity(posting);
             supersedeReduction(amend, posting);
@@ -211,11 +220,15 @@ final class Amends {
             maintenance.reportInDoubtQuota(posting);
         }
         long total = Math.max(amend.quantity, escrow.getFilled(posting) + escrow.getInDoubt(posting));
+        if (isBelowMinFill(posting, total)) {
+            return false;
+        }
+        int retiringSites = escrow.getMinFillQuantity(posting) > 0 ? Sites.toSet(localSite) : sites;
         long excess = Math.max(0, escrow.getPostedQuantity(posting) - total);
         Event amended = beginFinal(amend, EventType.AMENDED, posting).set(EventField.QUANTITY, total);
         for (int distance = 0; distance < MAX_SITE_COUNT; distance++) {
             int site = (localSite + distance) % MAX_SITE_COUNT;
-            if (Sites.contains(sites, site)) {
+            if (Sites.contains(retiringSites, site)) {
                 long retired = Math.min(
                         excess, site == localSite ? escrow.getSpendableShare(posting) : escrow.getShare(posting, site));
                 amended.set(EventField.getQuantityField(site), retired);
@@ -226,6 +239,19 @@ final class Amends {
             log.append(amended);
         }
         return excess == 0;
+    }
+
+    /** Returns whether the amend would leave the home too little, and no transfer from another site would change that. */
+    private boolean violatesMinFill(Request amend, int posting) {
+        return isBelowMinFill(posting, amend.quantity)
+                && (amend.quantity > escrow.getPostedQuantity(posting)
+                        || escrow.getSpendableShare(posting) == escrow.getRemaining(posting));
+    }
+
+    /** Returns whether a change of the home's share alone to {@code total} would leave it below the minimum fill quantity. */
+    private boolean isBelowMinFill(int posting, long total) {
+        long share = escrow.getSpendableShare(posting) + total - escrow.getPostedQuantity(posting);
+        return share > 0 && share < escrow.getMinFillQuantity(posting);
     }
 
     private int findHoldingSites(int posting) {

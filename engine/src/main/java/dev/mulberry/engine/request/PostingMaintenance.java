@@ -96,7 +96,7 @@ final class PostingMaintenance {
             suspensions.logChange(posting, isHeldAtHome);
         }
         if (postings.hasAnyFlag(posting, Postings.FLAG_FROZEN)) {
-            releaseReserve(posting);
+            releaseFrozenQuota(posting);
         } else if (isHome && escrow.getRemaining(posting) == 0) {
             log.append(beginEvent(EventType.POSTING_CLOSED, posting)
                     .set(EventField.FILLED_QUANTITY, escrow.getFilled(posting)));
@@ -116,10 +116,13 @@ final class PostingMaintenance {
         reportInDoubtQuota(posting);
     }
 
-    private void releaseReserve(int posting) {
-        if (escrow.getReleasableReserve(posting) > 0 && mover.releaseReserve(posting, localSite, Long.MAX_VALUE) == 0) {
+    /** Puts this site's quota of a frozen posting where the home can retire it; see {@link Amends}. */
+    private void releaseFrozenQuota(int posting) {
+        int recipient = escrow.getMinFillQuantity(posting) > 0 ? postings.getHome(posting) : localSite;
+        if (escrow.getReleasableReserve(posting) > 0 && mover.releaseReserve(posting, recipient, Long.MAX_VALUE) == 0) {
             awaitUsableReserve();
         }
+        mover.transferShare(posting, recipient, Long.MAX_VALUE);
         mover.flush();
     }
 

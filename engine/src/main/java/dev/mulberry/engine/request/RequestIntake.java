@@ -18,6 +18,7 @@ import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.idempotency.RequestTable;
 import dev.mulberry.engine.ledger.Books;
 import dev.mulberry.engine.ledger.EventLog;
+import dev.mulberry.engine.ledger.PostingLots;
 import dev.mulberry.engine.ledger.Request;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Withdrawals;
@@ -25,6 +26,7 @@ import dev.mulberry.engine.matching.Order;
 import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.order.OrderProcessor;
 import dev.mulberry.engine.policy.Policies;
+import dev.mulberry.engine.site.InstrumentControls;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Side;
@@ -100,7 +102,7 @@ public final class RequestIntake {
             readOptions(buffer, offset + PostCommandDecoder.optionsEncodingOffset());
             request.defaultTimeoutMillis = Math.max(0, postDecoder.defaultSuspendAfterMillis());
         }
-        logLotSize();
+        logInstrumentRules();
         scheduler.getOperatorCutoffs().logAppliedCutoffs();
         admitRequest(PostCommandDecoder.TEMPLATE_ID, state.postings().getCount());
     }
@@ -457,15 +459,28 @@ public final class RequestIntake {
         orderProcessor.submitOrder(order);
     }
 
-    private void logLotSize() {
+    /** Tells the other sites' ledgers the rules of this site's next posting. */
+    private void logInstrumentRules() {
         int instrumentId = request.instrumentId;
-        int lotSize = Math.max(1, state.controls().getInstruments().getLotSize(instrumentId));
-        if (lotSize != state.escrow().getLots().getLoggedLotSize(state.getLocalSite(), instrumentId)
-                && Request.isValidId(instrumentId)
-                && log.canAppend()) {
-            log.append(log.beginEvent(EventType.LOT_SIZE_SET)
-                    .set(EventField.INSTRUMENT_ID, instrumentId)
-                    .set(EventField.QUANTITY, lotSize));
+        InstrumentControls instruments = state.controls().getInstruments();
+        PostingLots lots = state.escrow().getLots();
+        logRuleIfChanged(
+                EventType.LOT_SIZE_SET,
+                lots.getLoggedLotSize(state.getLocalSite(), instrumentId),
+                Math.max(1, instruments.getLotSize(instrumentId)));
+        // No instrument gets this rule before every site can import the event, even if this shard has yet to learn
+        // that.
+        logRuleIfChanged(
+                EventType.MIN_FILL_SET,
+                lots.getLoggedMinFillQuantity(state.getLocalSite(), instrumentId),
+                instruments.computeEffectiveMinFillQuantity(instrumentId));
+    }
+
+    private void logRuleIfChanged(EventType type, long loggedQuantity, long quantity) {
+        if (quantity != loggedQuantity && Request.isValidId(request.instrumentId) && log.canAppend()) {
+            log.append(log.beginEvent(type)
+                    .set(EventField.INSTRUMENT_ID, request.instrumentId)
+                    .set(EventField.QUANTITY, quantity));
         }
     }
 
@@ -475,11 +490,18 @@ public final class RequestIntake {
             request.reject(log, Reason.QUANTITY_LIMIT);
             return;
         }
+        long minFillQuantity =
+                state.escrow().getLots().getLoggedMinFillQuantity(state.getLocalSite(), request.instrumentId);
+        if (request.quantity < minFillQuantity) {
+            request.reject(log, Reason.INVALID_QUANTITY);
+            return;
+        }
+        long minQuantity = Math.max(request.minQuantity, minFillQuantity);
         Event posted = log.beginAnswer(EventType.POSTED, request.accountId, request.requestId, request.instrumentId)
                 .set(EventField.SIDE, request.side)
                 .set(EventField.PRICE, request.price)
                 .set(EventField.QUANTITY, request.quantity)
-                .set(EventField.MIN_QUANTITY, request.minQuantity > 1 ? request.minQuantity : 0)
+                .set(EventField.MIN_QUANTITY, minQuantity > 1 ? minQuantity : 0)
                 .set(
                         EventField.SUSPEND_AFTER_MILLIS,
                         request.timeoutMillis > 0 ? request.timeoutMillis : request.defaultTimeoutMillis);

@@ -12,6 +12,7 @@ import dev.mulberry.fix.message.RequestRefusal;
 import dev.mulberry.protocol.InstrumentRules;
 import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Reason;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -128,16 +129,23 @@ public final class SecurityLists {
         InstrumentRules rules = details.rules();
         OutboundFields entry =
                 new OutboundFields().set(Symbol.FIELD, details.instrument().symbol());
+        List<OutboundFields> attributes = new ArrayList<>();
         if (rules.tickSize() != 0) {
-            entry.setGroup(
-                    NoInstrAttrib.FIELD,
-                    List.of(new OutboundFields()
-                            .set(InstrAttribType.FIELD, TEXT_ATTRIBUTE)
-                            .set(InstrAttribValue.FIELD, "TickSize=" + Prices.format(rules.tickSize()))));
+            attributes.add(createTextAttribute("TickSize=" + Prices.format(rules.tickSize())));
+        }
+        if (rules.minFillQuantity() != 0) {
+            attributes.add(createTextAttribute("MinFillQuantity=" + rules.minFillQuantity()));
+        }
+        if (!attributes.isEmpty()) {
+            entry.setGroup(NoInstrAttrib.FIELD, attributes);
         }
         return entry.set(RoundLot.FIELD, rules.lotSize() == 0 ? "" : rules.lotSize())
                 .set(MinTradeVol.FIELD, rules.minQuantity() == 0 ? "" : rules.minQuantity())
                 .set(Text.FIELD, details.halted() ? Reason.HALTED : "");
+    }
+
+    private static OutboundFields createTextAttribute(String text) {
+        return new OutboundFields().set(InstrAttribType.FIELD, TEXT_ATTRIBUTE).set(InstrAttribValue.FIELD, text);
     }
 
     /** Sends one fragment per page. */

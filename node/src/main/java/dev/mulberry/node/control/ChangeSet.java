@@ -120,7 +120,8 @@ public final class ChangeSet {
                     .instrumentId(entry.getKey())
                     .lotSize(entry.getValue().lotSize())
                     .tickSize(entry.getValue().tickSize())
-                    .minQuantity(entry.getValue().minQuantity()));
+                    .minQuantity(entry.getValue().minQuantity())
+                    .minFillQuantity(entry.getValue().minFillQuantity()));
             endChange(encoder);
         }
     }

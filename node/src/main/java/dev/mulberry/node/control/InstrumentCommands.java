@@ -1,6 +1,7 @@
 package dev.mulberry.node.control;
 
 import dev.mulberry.engine.settings.EngineSettings;
+import dev.mulberry.engine.site.InstrumentControls;
 import dev.mulberry.node.control.OperatorCommand.Scope;
 import dev.mulberry.node.control.ReferenceState.Restriction;
 import dev.mulberry.node.control.codec.RestrictionKind;
@@ -26,6 +27,8 @@ final class InstrumentCommands {
         InstrumentCommands commands = new InstrumentCommands(node);
         control.registerEdit("instruments.load", Scope.WRITER, commands::defineInstruments);
         control.registerEdit("instruments.define", Scope.WRITER, commands::defineInstruments);
+        // Release 0.6.0 would ignore the fifth argument of instruments.define, and refuses this name.
+        control.registerEdit("instruments.define-fills", Scope.WRITER, commands::defineInstruments);
         control.registerEdit("instruments.delist", Scope.SITE_LEADER, commands::delistInstrument);
     }
 
@@ -37,7 +40,7 @@ final class InstrumentCommands {
         return instrument;
     }
 
-    /** Rows are symbol, tick size, lot size and minimum quantity. An empty rule keeps its value. */
+    /** Rows are symbol, tick size, lot size, minimum quantity and minimum fill quantity. An empty rule keeps its value. */
     private String defineInstruments(List<Arguments> rows, ChangeSet changes) {
         ReferenceData data = changes.getData();
         Map<String, Instrument> createdBySymbol = new LinkedHashMap<>();
@@ -57,6 +60,13 @@ final class InstrumentCommands {
                                     nextId, symbol, nextId % node.getTopology().getShardCount()));
             InstrumentRules storedRules = data.getInstrumentRules(instrument.id());
             InstrumentRules rules = parseRules(row, existing == null ? InstrumentRules.NONE : storedRules);
+            if (rules.minFillQuantity() != 0
+                    && node.getSiteRulesVersion() < InstrumentControls.MIN_FILL_RULES_VERSION) {
+                throw new CommandException("min_fill_quantity of " + symbol + " needs rules version "
+                        + InstrumentControls.MIN_FILL_RULES_VERSION
+                        + ", which begins when every site is upgraded; this site has version "
+                        + node.getSiteRulesVersion());
+            }
             if (!rules.equals(storedRules)) {
                 changedRules.put(instrument.id(), rules);
             }
@@ -87,6 +97,7 @@ final class InstrumentCommands {
         return new InstrumentRules(
                 tickSize,
                 (int) row.getNumber(2, "lot_size of " + symbol, Integer.MAX_VALUE, current.lotSize()),
-                row.getNumber(3, "min_quantity of " + symbol, EngineSettings.MAX_QUANTITY, current.minQuantity()));
+                row.getNumber(3, "min_quantity of " + symbol, EngineSettings.MAX_QUANTITY, current.minQuantity()),
+                (int) row.getNumber(4, "min_fill_quantity of " + symbol, Integer.MAX_VALUE, current.minFillQuantity()));
     }
 }

@@ -327,10 +327,13 @@ final class ReferenceState {
 
     static Map<Integer, InstrumentRules> decodeRules(ControlMessage message) {
         Map<Integer, InstrumentRules> rulesByInstrumentId = new LinkedHashMap<>();
+        // A change of an earlier release has no minFillQuantity, and its decoder returns a negative value.
         message.decode(new DefineInstrumentRulesDecoder())
                 .instruments()
                 .forEach(row -> rulesByInstrumentId.put(
-                        row.instrumentId(), new InstrumentRules(row.tickSize(), row.lotSize(), row.minQuantity())));
+                        row.instrumentId(),
+                        new InstrumentRules(
+                                row.tickSize(), row.lotSize(), row.minQuantity(), Math.max(0, row.minFillQuantity()))));
         return rulesByInstrumentId;
     }
 

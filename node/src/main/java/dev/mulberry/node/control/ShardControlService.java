@@ -8,6 +8,7 @@ import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.node.shard.ShardService;
+import dev.mulberry.protocol.InstrumentRules;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.TradingPhase;
 import java.util.Map;
@@ -149,10 +150,11 @@ final class ShardControlService implements ShardService {
         int shardCount = shard.getNodeContext().getTopology().getShardCount();
         int instrumentCount = data.getInstruments().size();
         for (int instrumentId = shard.getShardId(); instrumentId < instrumentCount; instrumentId += shardCount) {
-            int lotSize = data.getInstrumentRules(instrumentId).lotSize();
+            InstrumentRules rules = data.getInstrumentRules(instrumentId);
             boolean delisted = data.isDelisted(instrumentId);
-            if (!engine.hasInstrumentControls(instrumentId, lotSize, delisted)) {
-                proposeCommand(commands.writeInstrument(data.getVersion(), instrumentId, lotSize, delisted));
+            if (!engine.hasInstrumentControls(instrumentId, rules.lotSize(), rules.minFillQuantity(), delisted)) {
+                proposeCommand(commands.writeInstrument(
+                        data.getVersion(), instrumentId, rules.lotSize(), rules.minFillQuantity(), delisted));
             }
         }
     }

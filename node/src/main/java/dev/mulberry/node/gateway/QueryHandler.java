@@ -237,6 +237,9 @@ final class QueryHandler {
         if (query.actingVersion() >= InstrumentListDecoder.rulesDecoderSinceVersion()) {
             writeRules(answer, referenceData, instruments);
         }
+        if (query.actingVersion() >= InstrumentListDecoder.fillRulesDecoderSinceVersion()) {
+            writeFillRules(answer, referenceData, instruments);
+        }
         output.endFrame(answer);
     }
 
@@ -256,6 +259,19 @@ final class QueryHandler {
             }
         }
         ruleRows.resetCountToIndex();
+    }
+
+    private static void writeFillRules(
+            InstrumentListEncoder answer, ReferenceData referenceData, List<Instrument> instruments) {
+        InstrumentListEncoder.FillRulesEncoder rows = answer.fillRulesCount(instruments.size());
+        for (Instrument instrument : instruments) {
+            int minFillQuantity =
+                    referenceData.getInstrumentRules(instrument.id()).minFillQuantity();
+            if (minFillQuantity != 0) {
+                rows.next().instrumentId(instrument.id()).minFillQuantity(minFillQuantity);
+            }
+        }
+        rows.resetCountToIndex();
     }
 
     /** Copies only the fields that this release knows, because a query counts as one unit of memory whatever its length. */

@@ -1,10 +1,12 @@
 package dev.mulberry.simulator.search;
 
+import dev.mulberry.engine.site.InstrumentControls;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.check.LotSizeChecker;
+import dev.mulberry.simulator.check.MinFillChecker;
 import dev.mulberry.simulator.check.RepriceChecker;
 import dev.mulberry.simulator.runtime.Cluster;
 import dev.mulberry.simulator.runtime.ClusterSettings;
@@ -41,6 +43,8 @@ public record SeedRun(
     private static final List<Integer> DISCONNECT_TIMEOUTS_MILLIS = List.of(1, 100, 2000);
     private static final int SEEDS_PER_CROWDED_ACCOUNT = 6;
     private static final int EXTRA_SESSION_COUNT = 9;
+    private static final int SEEDS_PER_MIN_FILL = 3;
+    private static final int MIN_FILL_QUANTITY = 10;
     private static final int SEEDS_PER_DEEP_BOOK = 20;
     private static final int SEEDS_PER_BUSY_CLUSTER = 3;
     private static final int SEEDS_PER_CANCEL_ON_DISCONNECT = 4;
@@ -174,6 +178,7 @@ public record SeedRun(
             DeepBookWorkload.sendRequests(simulation, simulation.connectDealer("a"), simulation.connectTrader("a"));
         }
         LotSizeChecker lotSizeChecker = chooseLotSize(simulation, new RandomChoices(simulation));
+        MinFillChecker minFillChecker = chooseMinFillQuantity(simulation, seed);
         RandomWorkload workload = new RandomWorkload(
                 scheduler, simulation.getClients(), simulation.getInstruments(), simulation::getLiveSiteNames);
         SimulatedSubscriber subscriber = connectSubscriber(simulation, new RandomChoices(simulation));
@@ -188,6 +193,7 @@ public record SeedRun(
             new FaultRound(simulation, workload, backups, new RandomChoices(simulation)).runRound();
         }
         lotSizeChecker.checkEvents(simulation.getCommittedLogs());
+        minFillChecker.checkEvents(simulation.getCommittedLogs());
         repriceChecker.checkFills();
         subscriber.moveToAnySite();
         simulation.runUntilNone(() -> subscriber.findMissingEvent().or(reports::findUnfollowedTrade));
@@ -236,6 +242,29 @@ public record SeedRun(
                 referenceData,
                 Objects.requireNonNull(referenceData.findAccount(readerName)),
                 choices::chooseSiteName);
+    }
+
+    /** The quantity is at most the smallest order of the final verification. A cluster under earlier rules refuses it. */
+    private static MinFillChecker chooseMinFillQuantity(Simulation simulation, long seed) {
+        Instrument instrument = simulation.getInstruments().getLast();
+        boolean hasRule = seed % SEEDS_PER_MIN_FILL == 1
+                && simulation.getCommittedLogs().getEvents().stream()
+                        .noneMatch(committed -> committed.event().getInstrumentId() == instrument.id())
+                && simulation.getLiveNodes().stream()
+                        .allMatch(node -> node.getNode().getContext().getSiteRulesVersion()
+                                >= InstrumentControls.MIN_FILL_RULES_VERSION);
+        if (hasRule) {
+            simulation.awaitResult(simulation
+                    .getOperator("a")
+                    .runCommand(
+                            "instruments.define-fills",
+                            instrument.symbol(),
+                            "",
+                            "",
+                            "",
+                            Integer.toString(MIN_FILL_QUANTITY)));
+        }
+        return new MinFillChecker(instrument, hasRule ? MIN_FILL_QUANTITY : 0);
     }
 
     private static SimulatedSubscriber connectSubscriber(Simulation simulation, RandomChoices choices) {

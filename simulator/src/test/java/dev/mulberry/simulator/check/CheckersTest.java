@@ -19,6 +19,8 @@ import dev.mulberry.simulator.runtime.Violation;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Feeds each checker a history with one planted violation. */
 class CheckersTest {
@@ -140,6 +142,25 @@ class CheckersTest {
 
         commitEvent(1, createFill(5));
         assertViolation("not in lots", () -> checker.checkEvents(logs));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"share", "fill", "move", "remainder"})
+    void quantityBelowTheMinimumFillIsCaught(String kind) {
+        postThirtyPerSite();
+        commitEvent(0, new Event().reset(EventType.TRANSFER).addItem(DEALER, 1, 0, 10));
+        commitEvent(1, createFill(40));
+        new MinFillChecker(BOND, 10).checkEvents(logs);
+
+        commitEvent(
+                1,
+                switch (kind) {
+                    case "share" -> new Event().reset(EventType.POSTED).set(EventField.QUANTITY_B, 9);
+                    case "fill" -> createFill(9);
+                    case "move" -> new Event().reset(EventType.PARK).addItem(DEALER, 1, 0, 9);
+                    default -> createDealerEvent(EventType.AMENDED).set(EventField.QUANTITY, 49);
+                });
+        assertViolation(kind + " of 9 is below", () -> new MinFillChecker(BOND, 10).checkEvents(logs));
     }
 
     private void postThirtyPerSite() {

@@ -3,6 +3,7 @@ package dev.mulberry.simulator.scenario;
 import static dev.mulberry.engine.EntryWriter.MAX_RULES_VERSION;
 import static dev.mulberry.engine.EntryWriter.MIN_RULES_VERSION;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mulberry.node.control.RulesVersionFile;
 import dev.mulberry.simulator.Simulation;
@@ -22,6 +23,19 @@ class RulesUpgradeScenarioTest extends Scenario {
         startCluster(simulation);
 
         assertRulesVersion(MAX_RULES_VERSION, "a", "b", "c");
+    }
+
+    @Test
+    void minimumFillQuantityIsRefusedUntilEverySiteIsUpgraded() {
+        Fault oldRelease = startUpgradeExceptOn("c4");
+        String[] row = {"BOND2", "", "", "", "10"};
+        assertThatThrownBy(() -> simulation.awaitResult(
+                        simulation.getOperator("a").sendCommand("instruments.define-fills", List.of(List.of(row)))))
+                .hasMessageContaining("min_fill_quantity of BOND2 needs rules version 6");
+        oldRelease.heal();
+        runForMillis(2_500);
+
+        assertThat(runCommand("a", "instruments.define-fills", row)).contains("set the rules of 1");
     }
 
     @Test

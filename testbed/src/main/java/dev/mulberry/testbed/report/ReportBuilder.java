@@ -96,6 +96,7 @@ final class ReportBuilder {
                         "false_refusal_ratio",
                         totals.getRatio(Total.FALSELY_REFUSED_QUANTITY, Total.CENTRAL_FILLED_QUANTITY))
                 .put("fok_fill_ratio", totals.getRatio(Total.FILLED_FOK_ORDERS, Total.CENTRAL_FILLED_FOK_ORDERS))
+                .put("fills_per_order_ratio", totals.getFillsPerOrderRatio())
                 .put(
                         "transfers_per_1000_orders",
                         isWholeRun ? totals.divideByTotal(1e3 * verification.transferCount(), Total.ORDERS) : null)

@@ -41,8 +41,11 @@ final class SummaryFormatter {
                                 formatPercent("reclaimed_ratio")));
         appendLine(
                 "Central book",
-                "%s of its quantity refused, %s of its FOK fills"
-                        .formatted(formatPercent("false_refusal_ratio"), formatPercent("fok_fill_ratio")));
+                "%s of its quantity refused, %s of its FOK fills, %s times its fills per order"
+                        .formatted(
+                                formatPercent("false_refusal_ratio"),
+                                formatPercent("fok_fill_ratio"),
+                                formatNumber("fills_per_order_ratio", "%.2f", 1)));
         appendLine(
                 "History digests",
                 report.required("history_digests").properties().stream()

@@ -74,7 +74,7 @@ final class RebalancingBenchmark {
                         .forEach(percent ->
                                 variants.put("park " + percent + "%", selectPolicy(PolicyKind.FORECAST, 0, percent)));
             case "cut" -> {
-                for (int disabledFeatures : List.of(0, 256)) {
+                for (int disabledFeatures : List.of(0, ForecastFeature.SIZE_AWARE_PARKING.getBit())) {
                     Consumer<ShardReplay> policy =
                             selectPolicy(PolicyKind.FORECAST, disabledFeatures, PolicySettings.DEFAULT.parkPercent());
                     variants.put("disabled_features=" + disabledFeatures, policy);

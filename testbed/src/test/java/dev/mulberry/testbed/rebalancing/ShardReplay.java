@@ -41,8 +41,12 @@ final class ShardReplay {
     private static final int CUT_SITE = 2;
     private static final int UNREACHABLE_AFTER_MILLIS = 500;
     private static final int FENCE_AFTER_MILLIS = 2000;
-    private static final Set<EventType> URGENT_TYPES =
-            EnumSet.of(EventType.CANCEL_PENDING, EventType.QUOTA_REQUESTED, EventType.TRANSFER, EventType.RELEASE);
+    private static final Set<EventType> URGENT_TYPES = EnumSet.of(
+            EventType.CANCEL_PENDING,
+            EventType.QUOTA_REQUESTED,
+            EventType.FILLS_CLAIMED,
+            EventType.TRANSFER,
+            EventType.RELEASE);
 
     private record Shipment(long arrivalMillis, DirectBuffer importCommand) {}
 

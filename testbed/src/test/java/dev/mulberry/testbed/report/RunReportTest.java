@@ -47,6 +47,7 @@ class RunReportTest {
                         "local_fill_ratio",
                         "false_refusal_ratio",
                         "fok_fill_ratio",
+                        "fills_per_order_ratio",
                         "transfers_per_1000_orders",
                         "hot_transfers_per_1000_orders",
                         "max_stall_ms",
@@ -121,6 +122,16 @@ class RunReportTest {
         assertFigure(report, "/fok_fill_ratio", 0.5);
         assertFigure(report, "/superseded_price_quantity", 20);
         assertFigure(report, "/price_shortfall", 1);
+    }
+
+    @Test
+    void countsFillsPerOrderAgainstTheCentralBook() throws IOException {
+        Request splitOrder = venue.sendOrder(SITE_A, 10);
+        venue.addFill(splitOrder, posting, 4);
+        venue.addFill(splitOrder, posting, 6);
+        venue.addTrade(SITE_B, posting, 20);
+
+        assertFigure(writeReport(), "/fills_per_order_ratio", 1.5);
     }
 
     @Test

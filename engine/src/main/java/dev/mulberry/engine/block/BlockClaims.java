@@ -1,0 +1,182 @@
+package dev.mulberry.engine.block;
+
+import static dev.mulberry.engine.state.Table.NO_ROW;
+
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.ledger.Books;
+import dev.mulberry.engine.ledger.EventLog;
+import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.matching.Matcher;
+import dev.mulberry.engine.matching.Order;
+import dev.mulberry.engine.matching.SearchLimit;
+import dev.mulberry.engine.matching.WaitingOrders;
+import dev.mulberry.engine.policy.QuotaMover;
+import dev.mulberry.engine.policy.QuotaRequester;
+import dev.mulberry.engine.site.ShardClock;
+import dev.mulberry.engine.site.Sites;
+
+/** Logs this site's claims, follows the peers', and moves this site's part of the fills of both. */
+public final class BlockClaims {
+    /** Allows for the commits at both sites. A claim that is repeated too early moves nothing twice. */
+    private static final long RETRY_MARGIN_NANOS = 8 * ShardClock.NANOS_PER_MILLI;
+
+    private final ShardState state;
+    private final EventLog log;
+    private final WaitingOrders orders;
+    private final QuotaMover mover;
+    private final QuotaRequester requester;
+    private final SearchLimit search;
+    private final RemoteClaims remoteClaims;
+    private final ClaimQueue queue;
+    private final CentralMatch match;
+
+    public BlockClaims(
+            ShardState state,
+            EventLog log,
+            WaitingOrders orders,
+            Matcher matcher,
+            QuotaMover mover,
+            QuotaRequester requester,
+            SearchLimit search) {
+        this.state = state;
+        this.log = log;
+        this.orders = orders;
+        this.mover = mover;
+        this.requester = requester;
+        this.search = search;
+        remoteClaims = new RemoteClaims(state);
+        queue = new ClaimQueue(state, orders, remoteClaims);
+        match = new CentralMatch(state, matcher, search);
+    }
+
+    /** Logs the claim of the waiting order in {@code row}, and returns the shard time at which to repeat it. */
+    public long logClaim(int row, Order order) {
+        int firstPeer = Sites.getFirstPeer(state.getLocalSite());
+        int secondPeer = Sites.getSecondPeer(state.getLocalSite());
+        int excludedSite = !state.contacts().isAvailable(firstPeer)
+                ? firstPeer
+                : state.contacts().isAvailable(secondPeer) ? Event.UNKNOWN_SITE : secondPeer;
+        log.append(log.beginEvent(EventType.FILLS_CLAIMED)
+                .set(EventField.INSTRUMENT_ID, order.getInstrumentId())
+                .set(
+                        EventField.SIDE,
+                        state.books().getPostingSide(order.getBook()).value())
+                .set(EventField.PRICE, order.getPrice())
+                .set(EventField.QUANTITY, order.getRemaining())
+                .set(EventField.MIN_QUANTITY, order.getRequiredQuantity())
+                .set(EventField.PRIORITY_TIMESTAMP, orders.getTimestamp(row))
+                .set(EventField.SITE, excludedSite));
+        return requester.computeRetryNanos(row, RETRY_MARGIN_NANOS);
+    }
+
+    /** Records an imported FILLS_CLAIMED event. The book's review serves it, together with the other claims of the same import. */
+    public void recordClaim(int origin, Event claimed) {
+        int book = state.books().findBook(claimed.getInstrumentId(), claimed.getSide());
+        if (book != NO_ROW) {
+            long lifetimeNanos = state.getMaxRoundTripNanos() + 2 * RETRY_MARGIN_NANOS;
+            remoteClaims.addClaim(book, origin, claimed, state.clock().getShardTimeNanos() + lifetimeNanos);
+            state.books().markReplenished(book);
+        }
+    }
+
+    /** Takes a peer's fill of {@code book}, which can end a claim, or make another one need a different posting. */
+    public void recordFill(int book, int origin, Event fill) {
+        if (remoteClaims.hasClaims(book)) {
+            if (fill.hasFlag(Event.FLAG_QUEUED)) {
+                long remaining = fill.get(EventField.REMAINING_QUANTITY);
+                remoteClaims.reduceClaim(book, origin, remaining + fill.get(EventField.QUANTITY), remaining);
+            }
+            state.books().markReplenished(book);
+        }
+    }
+
+    /** Takes the expiry or the cancel of a peer's waiting order. */
+    public void recordOrderEnd(int origin, Event ended) {
+        int book = remoteClaims.getCount() == 0
+                ? NO_ROW
+                : state.books().findBook(ended.getInstrumentId(), Books.getOppositeSide(ended.getSide()));
+        if (book != NO_ROW && remoteClaims.hasClaims(book)) {
+            remoteClaims.reduceClaim(book, origin, ended.get(EventField.REMAINING_QUANTITY), 0);
+            state.books().markReplenished(book);
+        }
+    }
+
+    /** Removes the book's expired claims, and returns whether any is left. */
+    public boolean hasRemoteClaims(int book) {
+        remoteClaims.removeExpiredClaims(book);
+        return remoteClaims.hasClaims(book);
+    }
+
+    /** Moves what the book's claims lack and this site should supply. It is idempotent, so every change of the book can call it. */
+    public void serveClaims(int book) {
+        queue.loadRemoteClaims(book, Long.MAX_VALUE);
+        int row = orders.findOldestGathering(book);
+        for (int count = 0; row != NO_ROW && count < ClaimQueue.MAX_LOCAL_CLAIMS; count++) {
+            if (!orders.isWithdrawn(row, state.withdrawals())) {
+                queue.addWaitingOrder(row);
+            }
+            row = orders.findNextGathering(row);
+        }
+        match.beginBook(book);
+        for (int index = 0; index < queue.getCount(); index++) {
+            Claim claim = queue.getClaim(index);
+            match.matchClaim(claim);
+            // The match reads the ledger, so it must record the holdings before any of them moves.
+            match.takeFills(claim);
+            if (claim.remoteRow == NO_ROW) {
+                releaseReserves();
+            } else {
+                sendContributions(claim);
+            }
+        }
+    }
+
+    /** Like {@link #serveClaims}, as a step of its own. */
+    public void runServingStep(int book) {
+        search.beginSearch(/* isLong= */ true);
+        serveClaims(book);
+    }
+
+    /** Releases this site's reserve of each posting of the last match whose share is short. */
+    void releaseReserves() {
+        for (int fill = 0; fill < match.getFillCount(); fill++) {
+            int posting = match.getPosting(fill);
+            long quantity = match.getQuantity(fill);
+            if (state.escrow().computeLocalFillQuantity(posting, quantity, quantity) < quantity) {
+                mover.releaseReserve(posting, state.getLocalSite(), Long.MAX_VALUE);
+            }
+        }
+        mover.flush();
+    }
+
+    ClaimQueue getQueue() {
+        return queue;
+    }
+
+    CentralMatch getMatch() {
+        return match;
+    }
+
+    private void sendContributions(Claim claim) {
+        long releasedBefore = remoteClaims.getReleasedQuantity(claim.remoteRow);
+        for (int fill = 0; fill < match.getFillCount(); fill++) {
+            int posting = match.getPosting(fill);
+            long contribution = match.getContribution(fill, state.getLocalSite());
+            long locked = state.escrow().getReserve(posting, state.getLocalSite())
+                    - state.escrow().getReleasableReserve(posting);
+            long sent = Math.min(contribution, Math.min(releasedBefore, locked));
+            releasedBefore -= sent;
+            if (contribution > sent) {
+                long missing = state.controls()
+                        .getInstruments()
+                        .roundUpToLot(state.postings().getInstrumentId(posting), contribution - sent);
+                long released = mover.releaseReserve(posting, claim.site, missing);
+                mover.transferShare(posting, claim.site, missing - released);
+                remoteClaims.addReleasedQuantity(claim.remoteRow, released);
+            }
+        }
+        mover.flush();
+    }
+}

@@ -1,0 +1,35 @@
+package dev.mulberry.engine.block;
+
+import static dev.mulberry.engine.state.Table.NO_ROW;
+
+import dev.mulberry.engine.matching.Order;
+
+/** What a waiting order of any site asks of a book. Instances are reused. */
+final class Claim {
+    int site;
+
+    /** The sites whose holdings the order can obtain. */
+    int sourceSites;
+
+    long timestamp;
+    long limitRank;
+    long quantity;
+    long requiredQuantity;
+
+    /** The row in {@link RemoteClaims}, or {@code NO_ROW} for an order of this site. */
+    int remoteRow;
+
+    void loadOrder(Order order, long orderTimestamp, int localSite, int localSourceSites) {
+        site = localSite;
+        sourceSites = localSourceSites;
+        timestamp = orderTimestamp;
+        limitRank = order.getLimitRank();
+        quantity = order.getRemaining();
+        requiredQuantity = order.getRequiredQuantity();
+        remoteRow = NO_ROW;
+    }
+
+    boolean isOlderThan(long otherTimestamp, int otherSite) {
+        return timestamp < otherTimestamp || (timestamp == otherTimestamp && site < otherSite);
+    }
+}

@@ -1,0 +1,130 @@
+package dev.mulberry.engine.block;
+
+import static dev.mulberry.engine.state.Table.NO_ROW;
+
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.ledger.Books;
+import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.site.Sites;
+import dev.mulberry.engine.state.KeyedRows;
+import dev.mulberry.engine.state.RowLayout;
+
+/** The peers' claims, by book. A claim ends with its order, or expires unless the order repeats it. */
+final class RemoteClaims extends KeyedRows {
+    static final int MAX_CLAIMS_PER_BOOK = 8;
+
+    private static final RowLayout LAYOUT = KeyedRows.createLayout();
+    private static final int SITE = LAYOUT.addInt();
+    private static final int SOURCE_SITES = LAYOUT.addInt();
+    private static final int EXPIRY_NANOS = LAYOUT.addLong();
+    private static final int TIMESTAMP = LAYOUT.addLong();
+    private static final int LIMIT_RANK = LAYOUT.addLong();
+    private static final int QUANTITY = LAYOUT.addLong();
+    private static final int REQUIRED_QUANTITY = LAYOUT.addLong();
+    private static final int RELEASED_QUANTITY = LAYOUT.addLong();
+
+    private final ShardState state;
+
+    RemoteClaims(ShardState state) {
+        super(state.store(), "remoteClaims", LAYOUT);
+        this.state = state;
+    }
+
+    boolean hasClaims(int book) {
+        return state.books().getRecords().getInt(book, Books.CLAIM_COUNT) > 0;
+    }
+
+    /** Adds or renews the claim of a FILLS_CLAIMED event. A full book drops its youngest claim, whose order repeats it later. */
+    void addClaim(int book, int site, Event claimed, long expiryNanos) {
+        removeExpiredClaims(book);
+        long timestamp = claimed.get(EventField.PRIORITY_TIMESTAMP);
+        for (int row = findFirstClaim(book); row != NO_ROW; row = findNext(row)) {
+            if (table.getInt(row, SITE) == site && table.get(row, TIMESTAMP) == timestamp) {
+                removeClaim(book, row);
+                break;
+            }
+        }
+        int row = insertRow(book, 0);
+        state.books().getRecords().addInt(book, Books.CLAIM_COUNT, 1);
+        table.setInt(row, SITE, site);
+        table.setInt(row, SOURCE_SITES, Sites.ALL & ~Sites.toSet(claimed.getInt(EventField.SITE)));
+        table.set(row, EXPIRY_NANOS, expiryNanos);
+        table.set(row, TIMESTAMP, timestamp);
+        table.set(row, LIMIT_RANK, Books.computeRank(claimed.getSide(), claimed.get(EventField.PRICE)));
+        table.set(row, QUANTITY, claimed.get(EventField.QUANTITY));
+        table.set(row, REQUIRED_QUANTITY, claimed.get(EventField.MIN_QUANTITY));
+        if (state.books().getRecords().getInt(book, Books.CLAIM_COUNT) > MAX_CLAIMS_PER_BOOK) {
+            removeClaim(book, findYoungestClaim(book));
+        }
+    }
+
+    /**
+     * Reduces the claim of an order of {@code site} that had {@code previousQuantity} left, and now asks for {@code quantity}. Claims
+     * with equal quantities are interchangeable enough, so they carry no request id.
+     */
+    void reduceClaim(int book, int site, long previousQuantity, long quantity) {
+        int oldest = NO_ROW;
+        for (int row = findFirstClaim(book); row != NO_ROW; row = findNext(row)) {
+            if (table.getInt(row, SITE) == site
+                    && table.get(row, QUANTITY) == previousQuantity
+                    && (oldest == NO_ROW || table.get(row, TIMESTAMP) < table.get(oldest, TIMESTAMP))) {
+                oldest = row;
+            }
+        }
+        if (oldest != NO_ROW && quantity == 0) {
+            removeClaim(book, oldest);
+        } else if (oldest != NO_ROW) {
+            table.set(oldest, QUANTITY, quantity);
+            table.set(oldest, REQUIRED_QUANTITY, 1);
+            table.set(oldest, RELEASED_QUANTITY, 0);
+        }
+    }
+
+    void removeExpiredClaims(int book) {
+        for (int row = findFirstClaim(book); row != NO_ROW; ) {
+            int next = findNext(row);
+            if (table.get(row, EXPIRY_NANOS) <= state.clock().getShardTimeNanos()
+                    || !state.contacts().isAvailable(table.getInt(row, SITE))) {
+                removeClaim(book, row);
+            }
+            row = next;
+        }
+    }
+
+    int findFirstClaim(int book) {
+        return hasClaims(book) ? findRow(book, 0) : NO_ROW;
+    }
+
+    void loadClaim(int row, Claim claim) {
+        claim.site = table.getInt(row, SITE);
+        claim.sourceSites = table.getInt(row, SOURCE_SITES) & state.contacts().getAvailableSites();
+        claim.timestamp = table.get(row, TIMESTAMP);
+        claim.limitRank = table.get(row, LIMIT_RANK);
+        claim.quantity = table.get(row, QUANTITY);
+        claim.requiredQuantity = table.get(row, REQUIRED_QUANTITY);
+        claim.remoteRow = row;
+    }
+
+    /** Returns the reserve that this site has released to the claim. The ledger counts it here until the release is acknowledged. */
+    long getReleasedQuantity(int row) {
+        return table.get(row, RELEASED_QUANTITY);
+    }
+
+    void addReleasedQuantity(int row, long quantity) {
+        table.add(row, RELEASED_QUANTITY, quantity);
+    }
+
+    private int findYoungestClaim(int book) {
+        int youngest = findFirstClaim(book);
+        for (int row = youngest; row != NO_ROW; row = findNext(row)) {
+            youngest = table.get(row, TIMESTAMP) > table.get(youngest, TIMESTAMP) ? row : youngest;
+        }
+        return youngest;
+    }
+
+    private void removeClaim(int book, int row) {
+        deleteRow(row);
+        state.books().getRecords().addInt(book, Books.CLAIM_COUNT, -1);
+    }
+}

@@ -1,0 +1,43 @@
+# Parking by order size
+
+## Problem
+
+Parking 70% of a third leaves a site a tenth of a quiet posting. In a list of 200 orders, each for a fifth of its quote, all 200 queued. Keeping a
+quarter makes them local, but then only a quarter of a cut-off site's quota can be reclaimed.
+
+## The two policies
+
+| Policy | Rule |
+|---|---|
+| Fixed, `disabled_features=512` | `park_percent` of every holding, except in [books that trade blocks](block-books.md) |
+| **Size-aware** | The same where orders are small. Where they exceed a tenth of a posting, each site keeps a quarter of each remainder, and the sites restore that after each order |
+
+`RebalancingBenchmark cut`, seed 2, with [whole fills](whole-fills.md) in both. The cut isolates site c from halfway.
+
+## Books without a history
+
+Most block books have had no order when their first one comes. The shard therefore pools the first four orders of its books, by the number of digits of
+the postings, so that lists in millions and a flow in hundreds do not outvote each other. A site counts its own traders twice.
+
+A new shard has no orders at all, and any fixed assumption fails someone. "Large" would re-park all books of `open` in its first seconds, and "small" would
+make the first list wait. So the posting's own size decides until orders contradict it: from 10,000 units, orders are assumed to be large.
+A wrong assumption costs one scan of the shard's books.
+
+## Books that trade blocks
+
+Local fills on `blocks` fell from 28% to 16% with whole fills, because an order no longer takes a worse posting that its site happens to hold. Seed 100:
+
+| Arrangement | Local fills % | Reclaimable % | Queued order, p99 ms |
+|---|---|---|---|
+| New postings whole, holdings above 40% of a posting unparked | 16.5 | 20 | 161 |
+| The whole book at one site | 36.6 | 1 | 95 |
+| The best posting at one site, the rest as in the first row | 32.4 | 7 | 161 |
+| **The best posting at one site, the rest parked** | 29.4 | 22 | 161 |
+
+The last row is the only one that is no worse than release 0.6.0 in both of the first two columns. A small order now counts three times against the
+assumption of blocks, because equal shares fill every small order locally and a whole posting only a third of them.
+
+## What failed
+
+The sites classify a book separately, and can disagree. In one simulator seed, one site evened out a posting, the other two sent it back, and that never
+ended. A review now transfers only within five seconds of an order or a change of assumption.

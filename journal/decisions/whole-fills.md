@@ -1,0 +1,77 @@
+# Whole fills, and the minimum fill quantity
+
+## Problem
+
+With 5,000,000 offered at 100 and as many at 100.04, a buy of 1,000,000 on an idle cluster filled 499,999 at 100, 499,999 at 100.04, and a
+round trip later 2 at 100. An order took whatever its site had, and then asked for the rest by quantity. `open` hid that, because its orders are
+2% of a posting. The workload `lists` was written first, and gave the baseline: 2.2 times the central book's fills, and 0.3 basis points.
+
+All figures are from `RebalancingBenchmark` in virtual time, where a round trip is 74 ms. Constants were chosen on seed 100, and the results are seed 2.
+
+## Design
+
+An order that must wait makes only those fills of the central book that its shares already cover, in order, and logs `FILLS_CLAIMED`. The claim names
+no site and no posting. Every site matches the book's claims, oldest first, against all holdings, and sends its own part. That step is idempotent, so
+each change of the book repeats it. A third site that sees the best posting sold therefore sends the next one unasked.
+
+| Option | Why not |
+|---|---|
+| A bound of 0 for queued orders | It fixes the price but not the split, and does nothing for an order that two shares cover |
+| Requests that name postings | Three simultaneous orders all name the best one, and the losers need a second round trip |
+| Claims in every book | Not built. In a busy book the peers sell the claimed postings first, which is what the [discount](rebalancing.md) exists for |
+
+## Which orders wait although local shares cover them
+
+Waiting only when an order must was not enough: 900,000 in the example still got two fills and the worse price. Making every order wait is the bound
+of 0, which [leaves 95% of fills local](price-protection.md) on `open`. So a book with large orders waits, and in other books only an order that is large itself.
+`open`, seed 100, 12 s:
+
+| A block exceeds | Local fills % | Price, basis points | Fills per order |
+|---|---|---|---|
+| Rules version 5 | 98.98 | 0.091 | 1.090 |
+| A quarter of the mean posting | 98.66 | 0.036 | 1.071 |
+| **Half of it** | 98.89 | 0.049 | 1.076 |
+
+A quarter leaves too little margin above 98.5%.
+
+## Contended blocks
+
+`blocks`, seed 100, 60 s. Each row includes the rows above it.
+
+| Change | Local fills % | Refused % | Queued order, p99 ms |
+|---|---|---|---|
+| Rules version 5 | 27.6 | 2.10 | 247 |
+| Claims | 16.5 | 1.31 | 161 |
+| The best posting whole at one site, the others parked | 29.4 | 1.30 | 161 |
+| An order that yields to older claims ends, and does not ask by quantity | 29.4 | 1.30 | 115 |
+
+**The goal of one round trip plus 10 ms is missed at p99, and met by 95% of queued orders.** The rest are contended orders that learn after half a round trip
+which reserve they need. Using a reserve takes a round trip from that moment, and one that a site has released to itself cannot be redirected. Keeping
+whole books at one site gave 95 ms, but left 1% reclaimable.
+
+**The goal of 1% refusals is missed, and is below what this measure can show.** We expected faults in gathering, and classified the books that fill less. In
+none that we read did an order fail that the venue could have filled. The central book takes simultaneous requests in the order of their generation, which
+no site can know.
+
+## The minimum fill quantity
+
+A site cannot see the other sites' concurrent fills, so checking a posting's remainder is not enough: two sites could each leave the other's share as the
+remainder. The invariant is local instead. Every share, reserve and move is 0 or at least the minimum, so every sum is too, and no
+partition, reclaim or retirement needs a rule of its own. As with [lots](instrument-rules.md), the posting's site logs the value first, as `MIN_FILL_SET`.
+
+A reduction is the hard case: shares of 1, 1 and 1 cannot shrink to a total of 1.5.
+
+| Option | Why not |
+|---|---|
+| Retire the frozen shares, and issue their sum to the home | If the home sells it and is lost with that event, the survivors sell their shares again |
+| The home gives its share to a frozen peer | The home may have none |
+| **The peers transfer their frozen quota to the home, which retires only its own** | Chosen. It needs no new event |
+
+At first a reduction that left too little ended the posting, with a total below the requested one. The simulator showed that the client library, also
+that of 0.6.0, takes such a report for the answer to another process's request. It is now rejected. A small increase at a home without a share is rejected too:
+freezing for it would need another rule for a lost home, which may already have sold the increase.
+
+## Checks
+
+`CentralBookPropertyTest` compares each uncontended waiting order with a sorted list, and asserts that the comparison fails without claims. A third of the
+simulator's seeds set a minimum fill quantity. Three planted bugs break it for moves, fills and amends.
