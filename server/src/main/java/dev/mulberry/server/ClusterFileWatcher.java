@@ -96,7 +96,7 @@ final class ClusterFileWatcher implements PeerDirectory {
         }
     }
 
-    /** Reads the file if it was modified or became readable, and returns whether the set of nodes changed. Ignores an invalid file. */
+    /** Reads the file if it was modified or became readable, and returns whether the nodes or their zones changed. Ignores an invalid file. */
     boolean reloadFile() {
         long previousTimeMillis = modificationTimeMillis;
         modificationTimeMillis =
@@ -114,11 +114,15 @@ final class ClusterFileWatcher implements PeerDirectory {
         } catch (ConfigurationException e) {
             LOGGER.error("keeping the previous configuration: {}", e.getMessage());
         }
-        boolean changed = !previous.getNodeIds().equals(getTopology().getNodeIds());
+        boolean changed = !previous.getNodeIds().equals(getTopology().getNodeIds())
+                || !previous.getZones().equals(getTopology().getZones());
         if (changed) {
             LOGGER.info(
                     "the nodes are now {}",
-                    cluster.nodes().stream().map(NodeConfiguration::getName).toList());
+                    cluster.nodes().stream()
+                            .map(node -> node.getName()
+                                    + node.zone().map(zone -> " in " + zone).orElse(""))
+                            .toList());
         }
         return changed;
     }

@@ -1,11 +1,15 @@
 package dev.mulberry.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mulberry.server.config.ClusterConfiguration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +32,20 @@ class ClusterFileWatcherTest {
         assertThat(watcher.reloadFile()).isTrue();
         assertThat(watcher.reloadFile()).isFalse();
         assertThat(watcher.findPeerAddress(4)).isPresent();
+    }
+
+    @Test
+    void reportsZonesOnlyOnceEveryNodeOfTheSiteHasOne() throws IOException {
+        watcher.reloadFile();
+        Files.writeString(file, "zone = ' Rack-2'\n", StandardOpenOption.APPEND);
+        assertThatThrownBy(() -> ClusterConfiguration.read(file)).hasMessageContaining("a1 needs a zone");
+
+        Files.writeString(file, Files.readString(file).replace("[defaults]", "[defaults]\nzone = 'rack-1'"));
+        Files.setLastModifiedTime(file, FileTime.fromMillis(1));
+
+        assertThat(watcher.reloadFile()).isTrue();
+        assertThat(watcher.getTopology().getZones().namesByNodeId())
+                .isEqualTo(Map.of(1, "rack-1", 2, "rack-1", 3, "rack-1", 4, "rack-2"));
     }
 
     @Test

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Finds groups that serve orders, but whose members do not give the promised durability. */
@@ -21,6 +22,7 @@ final class MembershipDiagnosis {
             problems.add(smallGroupCount + " groups of its site have fewer voters than replica_count "
                     + site.replicaCount() + ". They grow once that many nodes are in service.");
         }
+        problems.addAll(listZoneProblems(site));
         Map<Integer, GroupView> groupsById =
                 site.groups().stream().collect(Collectors.toMap(GroupView::group, group -> group));
         reportsByNodeId.forEach((nodeId, report) -> {
@@ -39,6 +41,22 @@ final class MembershipDiagnosis {
             }
         });
         return problems;
+    }
+
+    /** A site with fewer than three zones always depends on one, which is then no news. */
+    private static List<String> listZoneProblems(SiteView site) {
+        List<Integer> nodeIds = site.nodes().stream().map(NodeView::nodeId).toList();
+        if (!site.zones().canSurviveZoneLoss(nodeIds, site.replicaCount())) {
+            return List.of();
+        }
+        Map<String, Long> groupCountsByZone = site.groups().stream()
+                .filter(group -> !site.isMoving(group) && !site.lacksVoters(group))
+                .flatMap(group -> site.zones().findCriticalZone(group.members().voters()).stream())
+                .collect(Collectors.groupingBy(zone -> zone, TreeMap::new, Collectors.counting()));
+        return groupCountsByZone.entrySet().stream()
+                .map(entry -> entry.getValue() + " groups of its site would stop if zone " + entry.getKey()
+                        + " failed. Their replicas move once the other zones have running nodes in service.")
+                .toList();
     }
 
     private static List<String> formatNames(List<Integer> nodeIds) {

@@ -84,7 +84,7 @@ final class NodeCommands {
         }
         // Only active nodes admit clients. They can be others than the voters while replicas move.
         int minActiveCount = site.replicaCount() / 2 + 1;
-        long activeCount = countOtherActiveNodes(nodeId, site, data);
+        int activeCount = listOtherActiveNodes(nodeId, site, data).size();
         if (activeCount < minActiveCount) {
             throw new CommandException(
                     refusal + activeCount + " other nodes of its site are running and active, and its clients need "
@@ -92,19 +92,29 @@ final class NodeCommands {
         }
     }
 
-    private static long countOtherActiveNodes(int nodeId, SiteView site, ReferenceData data) {
+    private static List<Integer> listOtherActiveNodes(int nodeId, SiteView site, ReferenceData data) {
         return site.nodes().stream()
                 .filter(other -> other.nodeId() != nodeId && other.liveness() == Liveness.RUNNING)
                 .filter(other -> NodeState.readState(data, other.nodeId()) == NodeState.ACTIVE)
-                .count();
+                .map(NodeView::nodeId)
+                .toList();
     }
 
     static void requireSpareNodes(int nodeId, SiteView site, ReferenceData data) {
-        long remainingCount = countOtherActiveNodes(nodeId, site, data);
-        if (remainingCount < site.replicaCount()) {
-            throw new CommandException("cannot remove " + NodeId.formatName(nodeId) + ": " + remainingCount
+        String refusal = "cannot remove " + NodeId.formatName(nodeId) + ": ";
+        List<Integer> otherIds = listOtherActiveNodes(nodeId, site, data);
+        if (otherIds.size() < site.replicaCount()) {
+            throw new CommandException(refusal + otherIds.size()
                     + " other nodes of its site are running and active, and a group has " + site.replicaCount()
                     + " replicas; add a node first");
+        }
+        // The replicas of a node that is down protect against nothing, so they may go to any zone.
+        if (!site.getNode(nodeId).isDown()
+                && site.zones().canSurviveZoneLoss(site.listRemainingNodeIds(), site.replicaCount())
+                && !site.zones().canSurviveZoneLoss(otherIds, site.replicaCount())) {
+            throw new CommandException(
+                    refusal + "on the other running and active nodes of its site, the loss of one zone would "
+                            + "stop shards; add, start or undrain a node in another zone than theirs first");
         }
     }
 

@@ -3,15 +3,18 @@ package dev.mulberry.node.placement;
 import dev.mulberry.node.placement.LoadTable.Move;
 import dev.mulberry.node.placement.NodeView.Liveness;
 import dev.mulberry.node.placement.codec.Action;
+import dev.mulberry.node.runtime.Zones;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Plans one round of replica moves. A move adds a learner, promotes it once it holds the log and the history, and only
  * then removes a voter, so a group never has fewer copies than before. A group with too few voters keeps them all.
+ * Voters are spread over the zones first, and balanced by load only among equally good zones.
  */
 final class ReplicaPlanner {
     /** Limits the disk and network bandwidth that copying takes from orders. */
@@ -67,9 +70,15 @@ final class ReplicaPlanner {
 
     /** Balancing is optional, so it waits until all loads are known and leaves degraded groups alone. */
     private Optional<Move> pickBalancingMove(List<Move> candidates) {
-        return site.leaderlessGroupCount() > 0
-                ? Optional.empty()
-                : loads.pickMove(candidates.stream().filter(move -> isHealthy(move.group())), TOLERANCE);
+        if (site.leaderlessGroupCount() > 0) {
+            return Optional.empty();
+        }
+        List<Move> healthyMoves =
+                candidates.stream().filter(move -> isHealthy(move.group())).toList();
+        return healthyMoves.stream()
+                .filter(move -> computeNeighborIncrease(move) < 0)
+                .findFirst()
+                .or(() -> loads.pickMove(healthyMoves.stream(), TOLERANCE));
     }
 
     private boolean isHealthy(GroupView group) {
@@ -91,9 +100,48 @@ final class ReplicaPlanner {
     private Optional<Move> findBestMove(GroupView group, Predicate<NodeView> targetFilter) {
         return site.nodes().stream()
                 .filter(node -> targetFilter.test(node) && !group.members().isMember(node.nodeId()))
-                .map(NodeView::nodeId)
-                .min(Comparator.comparingDouble(loads::getLoad))
-                .map(targetId -> new Move(group, pickDepartingVoter(group), targetId));
+                .map(node -> new Move(group, pickDepartingVoter(group, List.of(node.nodeId())), node.nodeId()))
+                .filter(this::keepsZonesApart)
+                .min(Comparator.comparing((Move move) -> !isRepair(move))
+                        .thenComparingInt(this::computeNeighborIncrease)
+                        .thenComparingDouble(move -> loads.getLoad(move.targetId()) - loads.getLoad(move.sourceId())));
+    }
+
+    /** A repair waits for a node of the best zone, unless the group is short of a running voter. */
+    private boolean keepsZonesApart(Move move) {
+        GroupView group = move.group();
+        if (!isRepair(move)) {
+            return computeNeighborIncrease(move) <= 0;
+        }
+        if (group.members().voters().size() < site.replicaCount()
+                || site.getNode(move.sourceId()).isDown()) {
+            return true;
+        }
+        List<Integer> stayingIds = listStayingVoters(group);
+        int neighborCount = site.zones().countNeighbors(move.targetId(), stayingIds);
+        return site.listRemainingNodeIds().stream()
+                .filter(nodeId -> !stayingIds.contains(nodeId))
+                .allMatch(nodeId -> site.zones().countNeighbors(nodeId, stayingIds) >= neighborCount);
+    }
+
+    /** Returns how many more of the group's voters share the target's zone than shared the source's. A repair counts only the former. */
+    private int computeNeighborIncrease(Move move) {
+        List<Integer> stayingIds = new ArrayList<>(listStayingVoters(move.group()));
+        if (isRepair(move)) {
+            return site.zones().countNeighbors(move.targetId(), stayingIds);
+        }
+        stayingIds.remove(Integer.valueOf(move.sourceId()));
+        return site.zones().countNeighbors(move.targetId(), stayingIds)
+                - site.zones().countNeighbors(move.sourceId(), stayingIds);
+    }
+
+    /** A growing group keeps a removed voter that still runs, until it has grown. */
+    private List<Integer> listStayingVoters(GroupView group) {
+        boolean isGrowing = site.lacksVoters(group);
+        return group.members().voters().stream()
+                .filter(voterId -> !site.getNode(voterId).needsEvacuation()
+                        || (isGrowing && !site.getNode(voterId).isDown()))
+                .toList();
     }
 
     private void continueMove(GroupView group, int learnerId) {
@@ -103,42 +151,76 @@ final class ReplicaPlanner {
             steps.add(group.createStep(Action.REMOVE_MEMBER, learnerId));
             return;
         }
-        int departingId = pickDepartingVoter(group);
+        int departingId = pickDepartingVoter(group, List.of(learnerId));
         loads.removeGroup(group, departingId);
-        if (group.upToDateNodeIds().contains(learnerId)) {
-            steps.add(group.createStep(Action.PROMOTE_LEARNER, learnerId));
-            if (!site.lacksVoters(group)
-                    && site.getNode(departingId).needsEvacuation()
-                    && !group.upToDateNodeIds().contains(departingId)) {
-                // While a group has a surplus voter that is down, a second failure stops it.
-                steps.add(group.createStep(Action.REMOVE_MEMBER, departingId));
-            }
+        if (!group.upToDateNodeIds().contains(learnerId)) {
+            return;
+        }
+        // A surplus voter lets one more failure stop the group: that of any node if the departing voter is down, and
+        // that
+        // of the zone if it shares the learner's. So the removal then follows the promotion at once.
+        boolean isDepartingDown = site.getNode(departingId).needsEvacuation()
+                && !group.upToDateNodeIds().contains(departingId);
+        boolean isRemovalUrgent = !site.lacksVoters(group)
+                && (isDepartingDown || site.zones().countNeighbors(learnerId, List.of(departingId)) > 0);
+        if (isRemovalUrgent && departingId == group.leaderId() && transferLeadership(group)) {
+            return;
+        }
+        steps.add(group.createStep(Action.PROMOTE_LEARNER, learnerId));
+        if (isRemovalUrgent && departingId != group.leaderId()) {
+            steps.add(group.createStep(Action.REMOVE_MEMBER, departingId));
         }
     }
 
     private void finishMove(GroupView group) {
-        int departingId = pickDepartingVoter(group);
+        int departingId = pickDepartingVoter(group, List.of());
         loads.removeGroup(group, departingId);
-        if (departingId != group.leaderId()) {
+        if (departingId == group.leaderId()) {
+            var _ = transferLeadership(group);
+        } else {
             steps.add(group.createStep(Action.REMOVE_MEMBER, departingId));
-            return;
         }
-        // The newest voter is listed last. Handing over to it moves the leadership along with the replica.
-        group.getUpToDateVoters().reversed().stream()
-                .filter(voterId ->
-                        voterId != departingId && site.getNode(voterId).acceptsWork())
-                .findFirst()
-                .ifPresent(voterId -> steps.add(group.createStep(Action.TRANSFER_LEADERSHIP, voterId)));
     }
 
-    /** Picks a voter that must leave, or else one that lags, or else the one on the busiest node. */
-    private int pickDepartingVoter(GroupView group) {
+    /** Returns false if no other voter can lead. */
+    private boolean transferLeadership(GroupView group) {
+        // The newest voter is listed last. Handing over to it moves the leadership along with the replica.
+        Optional<Integer> successorId = group.getUpToDateVoters().reversed().stream()
+                .filter(voterId ->
+                        voterId != group.leaderId() && site.getNode(voterId).acceptsWork())
+                .findFirst();
+        successorId.ifPresent(voterId -> steps.add(group.createStep(Action.TRANSFER_LEADERSHIP, voterId)));
+        return successorId.isPresent();
+    }
+
+    /**
+     * Picks a voter that must leave, or else one of the zone that has the most once {@code joiningIds} are voters, or else one
+     * that lags, or else the one on the busiest node.
+     */
+    private int pickDepartingVoter(GroupView group, List<Integer> joiningIds) {
+        List<Integer> futureIds = Stream.concat(listStayingVoters(group).stream(), joiningIds.stream())
+                .toList();
+        List<Integer> allIds = Stream.concat(group.members().voters().stream(), joiningIds.stream())
+                .toList();
         return group.members().voters().stream()
-                .max(Comparator.comparing(
-                                (Integer voterId) -> site.getNode(voterId).needsEvacuation())
+                .max(Comparator.comparing((Integer voterId) -> !awaitsSuccessorInZone(voterId, futureIds))
+                        .thenComparing(voterId -> site.getNode(voterId).needsEvacuation())
+                        .thenComparingInt(voterId -> site.zones().countNeighbors(voterId, allIds))
                         .thenComparing(voterId -> !group.upToDateNodeIds().contains(voterId))
                         .thenComparingDouble(loads::getLoad)
                         .thenComparing(voterId -> voterId != group.leaderId()))
                 .orElseThrow();
+    }
+
+    /** A removed voter that still runs stays while {@code futureIds} need its zone, and another node there can take over. */
+    private boolean awaitsSuccessorInZone(int voterId, List<Integer> futureIds) {
+        NodeView voter = site.getNode(voterId);
+        Zones zones = site.zones();
+        int neighborCount = zones.countNeighbors(voterId, futureIds);
+        return voter.needsEvacuation()
+                && !voter.isDown()
+                && zones.findCriticalZone(futureIds).isPresent()
+                && futureIds.stream().anyMatch(otherId -> zones.countNeighbors(otherId, futureIds) > neighborCount)
+                && zones.countNeighbors(voterId, site.listRemainingNodeIds()) > neighborCount;
     }
 }

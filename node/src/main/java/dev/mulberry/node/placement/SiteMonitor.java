@@ -61,8 +61,7 @@ final class SiteMonitor {
         List<GroupView> groups = leadersByGroup.values().stream()
                 .map(leader -> observeGroup(leader.getKey(), leader.getValue(), reports, nowNanos))
                 .toList();
-        SiteView view =
-                new SiteView(topology.getReplicaCount(), nodes, groups, topology.getShardCount() + 1 - groups.size());
+        SiteView view = new SiteView(topology, nodes, groups, topology.getShardCount() + 1 - groups.size());
         problems = MembershipDiagnosis.listProblems(view, reports);
         return view;
     }

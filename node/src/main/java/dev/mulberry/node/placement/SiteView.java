@@ -2,6 +2,7 @@ package dev.mulberry.node.placement;
 
 import dev.mulberry.node.placement.NodeView.Liveness;
 import dev.mulberry.node.runtime.Topology;
+import dev.mulberry.node.runtime.Zones;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -11,10 +12,26 @@ import java.util.function.Predicate;
  *
  * @param groups the groups that have a leader
  */
-record SiteView(int replicaCount, List<NodeView> nodes, List<GroupView> groups, int leaderlessGroupCount) {
+record SiteView(Topology topology, List<NodeView> nodes, List<GroupView> groups, int leaderlessGroupCount) {
+    int replicaCount() {
+        return topology.getReplicaCount();
+    }
+
+    Zones zones() {
+        return topology.getZones();
+    }
+
+    /** Returns the nodes that are neither removed nor lost. */
+    List<Integer> listRemainingNodeIds() {
+        return nodes.stream()
+                .filter(node -> !node.needsEvacuation())
+                .map(NodeView::nodeId)
+                .toList();
+    }
+
     SiteView withLongTermLoads() {
         return new SiteView(
-                replicaCount,
+                topology,
                 nodes,
                 groups.stream().map(GroupView::withLongTermLoad).toList(),
                 leaderlessGroupCount);
@@ -22,18 +39,16 @@ record SiteView(int replicaCount, List<NodeView> nodes, List<GroupView> groups, 
 
     /** Returns a node. One that the cluster file no longer lists counts as removed. */
     NodeView getNode(int nodeId) {
-        return nodes.stream()
-                .filter(node -> node.nodeId() == nodeId)
-                .findFirst()
-                .orElseGet(() ->
-                        new NodeView(nodeId, NodeState.REMOVED, Liveness.LOST, false, false, false, false, false, 1));
+        for (NodeView node : nodes) {
+            if (node.nodeId() == nodeId) {
+                return node;
+            }
+        }
+        return new NodeView(nodeId, NodeState.REMOVED, Liveness.LOST, false, false, false, false, false, 1);
     }
 
     int getExpectedVoterCount(GroupView group) {
-        return Topology.computeVoterCount(
-                group.group(),
-                replicaCount,
-                nodes.stream().filter(node -> !node.needsEvacuation()).count());
+        return group.isShard() ? replicaCount() : topology.computeVoterCount(group.group(), listRemainingNodeIds());
     }
 
     /** Returns whether one of the group's replicas is being replaced, added or removed. */
@@ -73,7 +88,7 @@ record SiteView(int replicaCount, List<NodeView> nodes, List<GroupView> groups, 
                         group.load(),
                         group.longTermLoad()))
                 .toList();
-        return new SiteView(replicaCount, recoveredNodes, recoveredGroups, leaderlessGroupCount);
+        return new SiteView(topology, recoveredNodes, recoveredGroups, leaderlessGroupCount);
     }
 
     /** Counts the groups of {@code nodeId} that would have no up-to-date majority if it and those nodes stopped. */

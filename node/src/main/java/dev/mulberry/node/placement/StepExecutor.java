@@ -6,7 +6,6 @@ import dev.mulberry.node.placement.codec.StepDecoder;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.NodeContext;
-import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.node.shard.ShardService;
 import dev.mulberry.raft.Configuration;
 import dev.mulberry.raft.RaftGroup;
@@ -108,8 +107,7 @@ final class StepExecutor implements ShardService {
         return switch (action) {
             case TRANSFER_LEADERSHIP -> group.transferLeadership(subjectId);
             case ADD_LEARNER ->
-                members.getMembers().size()
-                                <= Topology.computeVoterCount(groupId, replicaCount, node.getSiteNodeCount())
+                members.getMembers().size() <= node.getTopology().computeMaxVoterCount(groupId, node.getSiteNodeCount())
                         && node.getTopology().getNodeIds(node.getSite()).contains(subjectId)
                         && group.addLearner(subjectId);
             case PROMOTE_LEARNER -> group.promoteLearner(subjectId);

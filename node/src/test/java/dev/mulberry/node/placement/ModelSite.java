@@ -7,6 +7,7 @@ import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.reference.SecretHash;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.Topology;
+import dev.mulberry.node.runtime.Zones;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -33,6 +35,11 @@ final class ModelSite {
             this.id = id;
             voters = new ArrayList<>(Arrays.stream(initialVoters).boxed().toList());
             leaderId = initialVoters[0];
+        }
+
+        @Override
+        public String toString() {
+            return "group " + id + " with voters " + voters + ", learners " + learners + " and leader " + leaderId;
         }
     }
 
@@ -53,7 +60,16 @@ final class ModelSite {
     private long nowNanos;
 
     ModelSite(int nodeCount, int replicaCount) {
-        topology = new Topology(1, Topology.MAX_SHARD_COUNT, replicaCount, listNodeIds(nodeCount));
+        this(new Topology(1, Topology.MAX_SHARD_COUNT, replicaCount, listNodeIds(nodeCount)));
+    }
+
+    /** Each character of {@code zoneNames} is the zone of one node. */
+    ModelSite(String zoneNames, int replicaCount) {
+        this(createTopology(zoneNames, replicaCount));
+    }
+
+    private ModelSite(Topology initialTopology) {
+        topology = initialTopology;
         groups = Arrays.stream(topology.getGroups())
                 .mapToObj(id -> new Group(id, topology.getInitialVoters(0, id)))
                 .toList();
@@ -61,6 +77,27 @@ final class ModelSite {
 
     void setNodeCount(int nodeCount) {
         topology = new Topology(1, topology.getShardCount(), topology.getReplicaCount(), listNodeIds(nodeCount));
+    }
+
+    void setZones(String zoneNames) {
+        topology = createTopology(zoneNames, topology.getReplicaCount());
+    }
+
+    private static Topology createTopology(String zoneNames, int replicaCount) {
+        List<Integer> nodeIds = listNodeIds(zoneNames.length());
+        Zones zones =
+                new Zones(nodeIds.stream().collect(Collectors.toMap(id -> id, id -> zoneNames.substring(id - 1, id))));
+        return new Topology(1, Topology.MAX_SHARD_COUNT, replicaCount, nodeIds, zones);
+    }
+
+    void stopNode(int nodeId) {
+        stoppedNodeIds.add(nodeId);
+        groups.stream()
+                .filter(group -> group.leaderId == nodeId)
+                .forEach(group -> group.leaderId = group.voters.stream()
+                        .filter(this::isRunning)
+                        .findFirst()
+                        .orElseThrow());
     }
 
     void setState(int nodeId, NodeState state) {

@@ -132,7 +132,7 @@ class PlacementTest {
     @Test
     void stoppedNodeKeepsItsReplicasForFifteenMinutes() {
         ModelSite site = new ModelSite(4, 3);
-        stopNode(site, 4);
+        site.stopNode(4);
         assertThat(site.runForSeconds(14 * 60)).allMatch(step -> step.action() == Action.TRANSFER_LEADERSHIP);
 
         site.runForSeconds(SETTLE_SECONDS);
@@ -142,7 +142,7 @@ class PlacementTest {
     @Test
     void restartedNodeLeadsAgainOnceItIsStable() {
         ModelSite site = new ModelSite(3, 3);
-        stopNode(site, 3);
+        site.stopNode(3);
         site.runForSeconds(30);
         site.stoppedNodeIds.clear();
         assertThat(site.runForSeconds(9)).isEmpty();
@@ -158,7 +158,7 @@ class PlacementTest {
         site.runForSeconds(11);
         assertThat(site.getPlacements().getLast().replicaCount()).isPositive();
 
-        stopNode(site, 4);
+        site.stopNode(4);
         site.runForSeconds(30);
         assertThat(site.getPlacements().getLast().replicaCount()).isZero();
     }
@@ -166,7 +166,7 @@ class PlacementTest {
     @Test
     void refusesADrainThatWouldCostAMajority() {
         ModelSite site = new ModelSite(5, 5);
-        stopNode(site, 5);
+        site.stopNode(5);
         NodeCommands.requireSafeToStop(1, site.surveySite(), site.data);
         site.setState(1, NodeState.DRAINING);
 
@@ -206,16 +206,9 @@ class PlacementTest {
     void refusesARemovalWithoutASpareNode() {
         ModelSite site = new ModelSite(4, 3);
         NodeCommands.requireSpareNodes(1, site.surveySite(), site.data);
-        stopNode(site, 4);
+        site.stopNode(4);
 
         assertThatThrownBy(() -> NodeCommands.requireSpareNodes(1, site.surveySite(), site.data))
                 .hasMessageContaining("add a node first");
-    }
-
-    private static void stopNode(ModelSite site, int nodeId) {
-        site.stoppedNodeIds.add(nodeId);
-        site.groups.stream()
-                .filter(group -> group.leaderId == nodeId)
-                .forEach(group -> group.leaderId = group.voters.get(1));
     }
 }

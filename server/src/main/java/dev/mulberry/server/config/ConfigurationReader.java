@@ -4,6 +4,7 @@ import static dev.mulberry.server.config.NodeResources.MAX_LOOP_COUNT;
 
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.Topology;
+import dev.mulberry.node.runtime.Zones;
 import dev.mulberry.server.os.CpuAffinity;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -49,7 +50,7 @@ final class ConfigurationReader {
         defaults.rejectUnknownKeys();
         rejectSharedResources(nodeTables, nodes);
 
-        Topology topology = readTopology(cluster, nodes);
+        Topology topology = readTopology(cluster, nodes, readZones(nodeTables, nodes));
         List<InetSocketAddress> ntpServers = cluster.getStrings("ntp_servers").stream()
                 .map(text -> cluster.convertValue("ntp_servers", () -> parseAddress(text, NTP_PORT)))
                 .distinct()
@@ -69,13 +70,13 @@ final class ConfigurationReader {
         return new Section(file.toString(), result);
     }
 
-    private static Topology readTopology(Section cluster, List<NodeConfiguration> nodes) {
+    private static Topology readTopology(Section cluster, List<NodeConfiguration> nodes, Zones zones) {
         int shardCount = cluster.getInt("shard_count", Topology.MAX_SHARD_COUNT, 1, Topology.MAX_SHARD_COUNT);
         int replicaCount = cluster.getInt("replica_count", 3, 1, 5);
         int siteCount = nodes.getLast().getSite() == 0 ? 1 : NodeId.MAX_SITE_COUNT;
         List<Integer> nodeIds = nodes.stream().map(NodeConfiguration::nodeId).toList();
-        Topology topology =
-                cluster.convertValue("replica_count", () -> new Topology(siteCount, shardCount, replicaCount, nodeIds));
+        Topology topology = cluster.convertValue(
+                "replica_count", () -> new Topology(siteCount, shardCount, replicaCount, nodeIds, zones));
         for (int site = 0; site < siteCount; site++) {
             int nodeCount = topology.getNodeIds(site).size();
             if (nodeCount < replicaCount) {
@@ -101,6 +102,7 @@ final class ConfigurationReader {
         NodeResources resources = readResources(section);
         NodeConfiguration node = new NodeConfiguration(
                 nodeId,
+                readZone(section),
                 readAddresses(section),
                 dataDirectory,
                 runtimeDirectory,
@@ -108,6 +110,27 @@ final class ConfigurationReader {
                 readCpus(section, resources.getOrderLoopCount()));
         section.rejectUnknownKeys();
         return node;
+    }
+
+    private static Optional<String> readZone(Section section) {
+        String zone = section.getString("zone", "").strip().toLowerCase(Locale.ROOT);
+        if (!zone.matches("[a-z0-9._-]{0,64}")) {
+            throw section.createError("zone", "must be at most 64 letters, digits, dots, hyphens and underscores");
+        }
+        return zone.isEmpty() ? Optional.empty() : Optional.of(zone);
+    }
+
+    /** A node whose zone was forgotten would count as a zone of its own, and could hold a second replica in its true one. */
+    private static Zones readZones(Section nodeTables, List<NodeConfiguration> nodes) {
+        Map<Integer, String> namesByNodeId = new HashMap<>();
+        nodes.forEach(node -> node.zone().ifPresent(zone -> namesByNodeId.put(node.nodeId(), zone)));
+        for (NodeConfiguration node : nodes) {
+            if (node.zone().isEmpty()
+                    && namesByNodeId.keySet().stream().anyMatch(nodeId -> NodeId.getSite(nodeId) == node.getSite())) {
+                throw nodeTables.createError(node.getName(), "needs a zone, because other nodes of its site have one");
+            }
+        }
+        return new Zones(namesByNodeId);
     }
 
     private static Path readPath(Path file, int nodeId, Section section, String key, String defaultPath) {

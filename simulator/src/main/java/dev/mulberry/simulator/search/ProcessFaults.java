@@ -1,6 +1,8 @@
 package dev.mulberry.simulator.search;
 
+import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.NodeSettings;
+import dev.mulberry.node.runtime.Zones;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.SimulatedNode;
@@ -22,6 +24,7 @@ record ProcessFaults(Simulation simulation, RandomChoices choices) {
                 new FaultKind(
                         "site_power_loss",
                         () -> stopNodes(simulation.getNodes(choices.chooseSiteName()), SimulatedNode::cutPower)),
+                new FaultKind("zone_power_loss", () -> stopNodes(chooseZone(), SimulatedNode::cutPower)),
                 new FaultKind(
                         "power_loss_during_disk_access", () -> interruptDiskAccess(List.of(choices.chooseNode()))),
                 new FaultKind(
@@ -30,6 +33,14 @@ record ProcessFaults(Simulation simulation, RandomChoices choices) {
                 new FaultKind("site_power_loss_during_sync", this::interruptSlowSyncs),
                 new FaultKind("pause", () -> choices.chooseNode().pause()),
                 new FaultKind("loop_count_change", this::changeLoopCounts));
+    }
+
+    private List<SimulatedNode> chooseZone() {
+        Zones zones = simulation.getCluster().getSettings().createTopology().getZones();
+        SimulatedNode chosen = choices.chooseNode();
+        return simulation.getNodes(NodeId.formatSiteName(NodeId.getSite(chosen.getId()))).stream()
+                .filter(node -> node.equals(chosen) || zones.countNeighbors(chosen.getId(), List.of(node.getId())) > 0)
+                .toList();
     }
 
     private static Fault shutDownNode(SimulatedNode node) {

@@ -8,6 +8,7 @@ import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.check.LotSizeChecker;
 import dev.mulberry.simulator.check.MinFillChecker;
 import dev.mulberry.simulator.check.RepriceChecker;
+import dev.mulberry.simulator.check.ZoneChecker;
 import dev.mulberry.simulator.runtime.Cluster;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Recorder;
@@ -19,6 +20,7 @@ import dev.mulberry.simulator.workload.SimulatedClient;
 import dev.mulberry.simulator.workload.SimulatedSubscriber;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
@@ -48,12 +50,13 @@ public record SeedRun(
     private static final int SEEDS_PER_DEEP_BOOK = 20;
     private static final int SEEDS_PER_BUSY_CLUSTER = 3;
     private static final int SEEDS_PER_CANCEL_ON_DISCONNECT = 4;
+    private static final int SEEDS_PER_ZONED_CLUSTER = 2;
     private static final int SEEDS_PER_UPGRADE = 7;
 
     /** Runs the seed, passing each line of its trace to {@code traceOutput} if that is not null. */
     public static SeedRun runSeed(long seed, @Nullable Consumer<String> traceOutput) {
         RandomGenerator random = new SplittableRandom(seed);
-        ClusterSettings settings = chooseSettings(random);
+        ClusterSettings settings = chooseSettings(random).withZoneCount(seed % SEEDS_PER_ZONED_CLUSTER == 0 ? 3 : 0);
         Simulation simulation = new Simulation(settings, random.nextLong(), traceOutput);
         Recorder recorder = simulation.getCluster().getRecorder();
         recorder.recordOccurrence(
@@ -67,6 +70,9 @@ public record SeedRun(
                 scheduleUpgrade(simulation, random);
             }
             runRounds(simulation.startCluster(), seed);
+            if (settings.zoneCount() > 0) {
+                verifyZones(simulation, settings.createTopology().getZones().namesByNodeId());
+            }
             return new SeedRun(seed, simulation.getCluster().getCoverage(), null);
         } catch (Violation | RuntimeException failure) {
             simulation.getCluster().traceStatuses();
@@ -92,6 +98,12 @@ public record SeedRun(
                 random.nextBoolean());
         return new ClusterSettings(
                 nodeCounts, replicaCount, random.nextInt(1, 4), random.nextInt(4) == 0, nodeSettings);
+    }
+
+    private static void verifyZones(Simulation simulation, Map<Integer, String> zonesByNodeId) {
+        for (String siteName : simulation.getLiveSiteNames()) {
+            simulation.runUntilNone(() -> ZoneChecker.findDependentGroup(simulation.getNodes(siteName), zonesByNodeId));
+        }
     }
 
     /** Keeps most nodes busy until the end of the run, the final verification included. */
