@@ -77,10 +77,10 @@ public final class FrameWriter {
 
     /** One store instead of a header encoder, which would be one more object for each writer to load. */
     private void writeHeader(long blockLength, long templateId, long schemaId, long version) {
-        long header = blockLength << Byte.SIZE * MessageHeaderEncoder.blockLengthEncodingOffset()
-                | templateId << Byte.SIZE * MessageHeaderEncoder.templateIdEncodingOffset()
-                | schemaId << Byte.SIZE * MessageHeaderEncoder.schemaIdEncodingOffset()
-                | version << Byte.SIZE * MessageHeaderEncoder.versionEncodingOffset();
+        long header = (blockLength << (Byte.SIZE * MessageHeaderEncoder.blockLengthEncodingOffset()))
+                | (templateId << (Byte.SIZE * MessageHeaderEncoder.templateIdEncodingOffset()))
+                | (schemaId << (Byte.SIZE * MessageHeaderEncoder.schemaIdEncodingOffset()))
+                | (version << (Byte.SIZE * MessageHeaderEncoder.versionEncodingOffset()));
         buffer.putLong(length + LENGTH_PREFIX_BYTES, header, LITTLE_ENDIAN);
     }
 }
