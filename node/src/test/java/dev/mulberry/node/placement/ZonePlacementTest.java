@@ -68,7 +68,10 @@ class ZonePlacementTest {
             if (round % 10 == 0 && zones.length() < 12 && random.nextInt(3) == 0) {
                 site.setZones(zones.append("xyz".charAt(random.nextInt(3))).toString());
             } else if (round % 10 == 0) {
-                requestState(site, 1 + random.nextInt(zones.length()), NodeState.values()[random.nextInt(3)]);
+                requestState(
+                        site,
+                        1 + random.nextInt(zones.length()),
+                        List.of(NodeState.values()).get(random.nextInt(3)));
             }
             stepCount += site.runForSeconds(1).size();
             assertThat(listDependentGroups(site, zones.toString()))

@@ -32,7 +32,7 @@ class ZoneLossScenarioTest extends Scenario {
                 () -> ZoneChecker.findDependentGroup(nodes, zoned.getZones().namesByNodeId());
         assertThat(checker.get()).isPresent();
 
-        nodes.forEach(node -> node.setTopology(zoned));
+        nodes.forEach(node -> node.getNode().getContext().setTopology(zoned));
         simulation.runUntilNone(checker);
     }
 
