@@ -29,6 +29,7 @@ import picocli.CommandLine.ScopeType;
             DemoCommand.class,
             BenchCommand.class,
             CheckCommand.class,
+            ProbeCommand.class,
             SimulateCommand.class,
             ClusterCommand.class,
             InitCommand.class,
