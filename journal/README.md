@@ -80,6 +80,7 @@ describes its own time. The [manual](../README.md#documentation) describes today
 | [How much of a loop may background work take?](decisions/background-share.md) | One slice of each iteration, and a third of the time | Yes |
 | [How fast are reads?](decisions/gateway-reads.md) | Each is timed at two sizes; bulk history is the slowest | Yes |
 | [Can one account delay another?](decisions/account-fairness.md) | The account with the least work is served first | Yes |
+| [How is a slow fill explained?](decisions/flight-recorder.md) | Each loop always records its delays, and `bench` joins them by event index | Yes |
 | **Clients** | | |
 | [How do sessions leave a failed node?](decisions/client-failover.md) | Over standby connections | Revised by the next row and by failure detection |
 | [Can a client skip the gateway's hop?](decisions/direct-to-leader.md) | With one session per leading node | Yes |
@@ -106,4 +107,5 @@ describes its own time. The [manual](../README.md#documentation) describes today
 - [One site at the highest rate](measurements/one-site-throughput.md)
 - [The time from a restart to readiness](measurements/restart-time.md)
 - [Scaling out on VMs](measurements/scale-out.md)
+- [Where the time goes, and how much of it is the host's](measurements/where-the-time-goes.md)
 - [What the tail at the peak is made of](measurements/tail-latency.md)

@@ -16,8 +16,10 @@ public final class EventRing {
     /** Memory is allocated as events arrive, so a loop without delays needs none. */
     private static final int EVENTS_PER_CHUNK = 512;
 
-    /** Keeps one ring under about 1% of a small heap. */
-    private static final int HEAP_BYTES_PER_EVENT = 4096;
+    /** A node has at most one loop per core, so all of its rings together stay under about 6% of the heap. */
+    private static final long MAX_CAPACITY = Runtime.getRuntime().maxMemory()
+            / 2048
+            / Math.max(2, Runtime.getRuntime().availableProcessors());
 
     private final EventKind kind;
     private final int fieldCount;
@@ -26,7 +28,7 @@ public final class EventRing {
     private final AtomicLong eventCount = new AtomicLong();
 
     public EventRing(EventKind kind) {
-        this(kind, Math.min(kind.getCapacity(), Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_EVENT));
+        this(kind, Math.min(kind.getCapacity(), MAX_CAPACITY));
     }
 
     EventRing(EventKind kind, long minCapacity) {

@@ -34,6 +34,9 @@ final class HostMeter {
     /** The node's name before a thread's name, and the numbers in it. */
     private static final Pattern INSTANCE_PARTS = Pattern.compile("^[a-c]\\d+/|[-#]?\\d+");
 
+    private static final Pattern KERNEL_INSTANCE_PARTS = Pattern.compile("[/.].*");
+    private static final long KERNEL_THREAD_PARENT_ID = 2;
+
     private record HostSample(int cpuCount, long idleTicks, long stealTicks, long switchCount, long segmentCount) {}
 
     private record ThreadSample(
@@ -70,6 +73,7 @@ final class HostMeter {
         }
         // Reading hundreds of files takes CPU time, so it is done while the cluster is still idle.
         Map<File, ThreadSample> initialThreads = sampleThreads();
+        Map<Long, ThreadSample> initialKernelThreads = sampleKernelThreads();
         sampleHost();
         clock.sleepUntilMillis(0);
         HostSample first = sampleHost();
@@ -81,6 +85,16 @@ final class HostMeter {
         sampleThreads()
                 .forEach((directory, sample) ->
                         threads.add(sample.subtract(initialThreads.getOrDefault(directory, ThreadSample.ZERO))));
+        Map<String, Double> kernelCores = new TreeMap<>();
+        sampleKernelThreads()
+                .forEach((id, sample) -> kernelCores.merge(
+                        KERNEL_INSTANCE_PARTS.matcher(sample.name()).replaceAll(""),
+                        sample.subtract(initialKernelThreads.getOrDefault(id, ThreadSample.ZERO))
+                                        .cpuNanos()
+                                / 1e9
+                                / seconds,
+                        Double::sum));
+        kernelCores.values().removeIf(cores -> cores < 0.001);
         threads.removeIf(thread -> thread.cpuNanos() <= 0);
         return Optional.of(new HostUsage(
                 (last.stealTicks() - first.stealTicks()) / TICKS_PER_SECOND / seconds,
@@ -90,7 +104,8 @@ final class HostMeter {
                         last.cpuCount(),
                         (last.idleTicks() - first.idleTicks()) / TICKS_PER_SECOND / seconds,
                         last.switchCount() - first.switchCount(),
-                        threads)));
+                        threads,
+                        kernelCores)));
     }
 
     private static Map<String, ThreadUsage> sumByKind(List<ThreadCpu> threads, double durationNanos) {
@@ -138,6 +153,15 @@ final class HostMeter {
                 .flatMap(Stream::of)
                 .forEach(directory ->
                         readThread(directory.toPath()).ifPresent(sample -> samples.put(directory, sample)));
+        return samples;
+    }
+
+    private static Map<Long, ThreadSample> sampleKernelThreads() {
+        Map<Long, ThreadSample> samples = new HashMap<>();
+        ProcessHandle.of(KERNEL_THREAD_PARENT_ID).stream()
+                .flatMap(ProcessHandle::children)
+                .forEach(thread -> readThread(Path.of("/proc/" + thread.pid()))
+                        .ifPresent(sample -> samples.put(thread.pid(), sample)));
         return samples;
     }
 

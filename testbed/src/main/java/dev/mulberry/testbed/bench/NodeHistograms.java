@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 /** The duration histograms of a cluster's metrics endpoints, as of one scrape or as the difference of two. */
 final class NodeHistograms {
     private static final Pattern SAMPLE = Pattern.compile(
-            "mulberry_(?<metric>loop_iteration|stage|log_commit)_seconds_(?:bucket|sum)\\{?"
+            "mulberry_(?<metric>loop_iteration|stage|log_commit|fill_latency)_seconds_(?:bucket|sum)\\{?"
                     + "(?:loop=\"(?<loop>\\w+/(?<role>\\w+)-\\d+)\",?)?(?:stage=\"(?<stage>\\w+)\",?)?(?:le=\"(?<bound>[^\"]+)\")?}? (?<value>\\S+)");
 
     /** The bound under which a histogram's sum is kept. */

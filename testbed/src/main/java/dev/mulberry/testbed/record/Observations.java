@@ -64,8 +64,17 @@ public record Observations(
             Map<String, ThreadUsage> threads,
             @Nullable CpuUsage cpu) {}
 
-    /** The whole host's idle CPUs and context switches, and the threads of the generator and any local nodes. */
-    public record CpuUsage(int cpuCount, double idleCores, long contextSwitchCount, List<ThreadCpu> threads) {}
+    /**
+     * The whole host's idle CPUs and context switches, and the threads of the generator and any local nodes.
+     *
+     * @param kernelCores the mean number of the kernel's own threads that were running, by kind
+     */
+    public record CpuUsage(
+            int cpuCount,
+            double idleCores,
+            long contextSwitchCount,
+            List<ThreadCpu> threads,
+            Map<String, Double> kernelCores) {}
 
     /**
      * What one thread used during the load.

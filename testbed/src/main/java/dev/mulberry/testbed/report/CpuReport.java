@@ -24,6 +24,7 @@ record CpuReport(
 
     void writeFigures(ObjectNode report) {
         ObjectNode roles = report.putObject("cpu_by_role");
+        ObjectNode kernelThreads = report.putObject("kernel_thread_cores");
         if (usage == null || requestCount == 0) {
             List.of(
                             "host_idle_share",
@@ -41,6 +42,7 @@ record CpuReport(
                 .put("useful_cpu_us_per_request", sumPerRequest(usage.threads(), this::getUsefulNanos) / 1e3)
                 .put("waiting_cpu_us_per_request", sumPerRequest(usage.threads(), this::getWaitingNanos) / 1e3)
                 .put("context_switches_per_request", usage.contextSwitchCount() / requestCount);
+        usage.kernelCores().forEach(kernelThreads::put);
         usage.threads().stream()
                 .collect(Collectors.groupingBy(
                         thread -> ThreadRole.findRole(thread.name()),

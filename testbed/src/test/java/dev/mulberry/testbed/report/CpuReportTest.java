@@ -23,7 +23,7 @@ class CpuReportTest {
         Map<String, Double> busyShares = Map.of("a1/gateway-0", 0.25, "a2/gateway-0", 0.5);
         ObjectNode report = JsonNodeFactory.instance.objectNode();
 
-        new CpuReport(new CpuUsage(4, 1, 500, threads), busyShares, 1e9, 1_000).writeFigures(report);
+        new CpuReport(new CpuUsage(4, 1, 500, threads, Map.of()), busyShares, 1e9, 1_000).writeFigures(report);
 
         assertThat(report.get("host_idle_share").asDouble()).isEqualTo(0.25);
         assertThat(report.get("host_cpu_us_per_request").asDouble()).isEqualTo(3_000);

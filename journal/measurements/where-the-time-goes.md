@@ -1,0 +1,70 @@
+# Where the time goes
+
+The main job is `open` at 150,000 orders/s (210,500 requests/s) on one host: nine nodes, the link emulator and the generator on
+32 virtual CPUs of an AMD EPYC (Zen 3) and one disk. No larger test bed was used. Each run is
+
+```sh
+./mulberry bench --output-directory out --duration 20s --seed SEED
+./mulberry probe --directory out --duration 12s
+```
+
+The figures come from `report.json`. The [flight recorder](../decisions/flight-recorder.md) supplies the stages and causes.
+The job is a stream of single requests, so the tables give the typical one and the slowest 1%, not phases.
+
+## The limit
+
+`probe` loads the host like the cluster, without the product: 27 pinned loops that are 70% busy and only read the clock, and nine logs
+that each write and sync 12 KiB every 400 µs. It then replays orders that need no CPU time over the recorded gaps and writes, through a
+generator, a gateway, a leader and two of three logs. That latency is the host's.
+
+| Probe, in the minute after a run with a steal of | 0.04 cores | 0.23 | 1.20 |
+|---|---|---|---|
+| Order without a log, p99 | 0.06 ms | 0.23 | 0.33 |
+| Order with the logs, p50 / p99 / p99.9 | 0.69 / 1.22 / 1.67 ms | 0.81 / 1.89 / 2.88 | 0.91 / 2.40 / 5.35 |
+| Orders over 5 ms | 0.00% | 0.01% | 0.11% |
+
+The limit of the CPU time is the host itself: 32 CPUs are 152 µs per request, and 114 µs with a quarter idle.
+
+## Before the speed work of 0.7.0
+
+This is f65b1c6c with the recorder added. Its loops spin. The third run is invalid.
+
+| | Limit | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| Steal, cores | | 0.03 | 0.44 | 0.78 |
+| Fill p50, ms | 0.7 to 0.9 | 3.27 | 5.28 | 6.01 |
+| Fill p99, ms | 1.2 to 2.4 | 18.9 | 29.5 | 140.8 |
+| Fills over 5 ms | 0 to 0.1% | 13% | 52% | 57% |
+| **The host's CPU time, µs per request** | 152 | | | |
+| Computing: user time, including 13 to 17 of spinning | | 97 | 96 | 96 |
+| Sending: kernel time, nearly all in sockets | | 49 | 51 | 51 |
+| Idle, which includes waiting for the disk | | 4 | 3 | 3 |
+| Shard loops, user + kernel; the busiest one's busy share | | 34 + 9; 95% | 35 + 8; 95% | 35 + 7; 95% |
+| Gateway loops | | 24 + 19; 75% | 24 + 19; 79% | 24 + 19; 76% |
+| Generator loops, with their spinning | | 27 + 17 | 26 + 18 | 25 + 18 |
+| Apply threads | | 8 | 9 | 8 |
+| **The typical request, ms** | | | | |
+| Generator lag, p50 | 0 | 0.02 | 0.03 | 0.04 |
+| Wait for the proposal, mean | 0 | 0.38 | 0.63 | 0.70 |
+| Commit and apply, mean | 0.7 to 0.9 | 1.86 | 3.13 | 3.55 |
+| Of that on disk: one log write, mean | | 0.55 | 0.88 | 0.99 |
+| Sockets, gateway and feed: the rest of the p50 | 0 | 1.0 | 1.5 | 1.7 |
+| **The slowest 1%, mean ms** | | 26.3 | 31.6 | 149 |
+| Generator lag | | 6.4 | 0.9 | 15.1 |
+| To the gateway | | 0.3 | 1.8 | 26.0 |
+| To the proposal | | 0.4 | 2.7 | 14.5 |
+| Commit and apply | | 3.5 | 17.0 | 22.6 |
+| To the report | | 0.1 | 1.4 | 43.7 |
+| To the client | | 0.8 | 5.0 | 21.0 |
+| Not divided, because the gateway has no record | | 14.8 | 2.8 | 6.5 |
+| **Why fills took over 5 ms: the main cause** | | | | |
+| The leader's loop was computing in a long iteration | | 61% | 60% | 58% |
+| The generator's loop was | | 24% | 5% | 8% |
+| The gateway's loop was | | 4% | 12% | 11% |
+| A follower's loop was | | 1% | 3% | 2% |
+| A log write | | 5% | 14% | 12% |
+| Unattributed | | 1.8% | 4.8% | 5.3% |
+
+The typical fill is four to seven times the limit, and the p99 over ten times. The machines were busy, not waiting: the slow fills
+queued behind other work on a loop that had no idle time. Steal decided only the slowest fills of run 3, where 40% of their time was
+the host's. The rings of entries had wrapped, so the first 8 to 14 s of each run have causes but few stages.
