@@ -59,6 +59,8 @@ final class ReplayPageHandler {
             delivery.completePage(delivery.isLast);
             return;
         }
+        // Skipping and copying an event costs about a quarter of a row.
+        context.getBackgroundScheduler().spendRows(delivery.events.count() / 4);
         delivery.page.sbeSkip();
         DirectBuffer bytes = reader.copyMessage();
         BatchReader copyReader = new BatchReader();

@@ -1,5 +1,6 @@
 package dev.mulberry.node.gateway;
 
+import dev.mulberry.node.runtime.Loop;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -21,6 +22,9 @@ final class WriteScheduler {
     private static final long MAX_EXTRA_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
     private static final long MAX_EXTRA_DEALER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** A wake-up costs as much as two writes, so a deferred write waits this much longer for an iteration that input causes. */
+    private static final long TIMER_SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** The answers that one poll writes, besides two for each read since the last. The rest follow the next reads. */
     static final int MAX_URGENT_WRITE_COUNT = 64;
@@ -71,9 +75,11 @@ final class WriteScheduler {
     }
 
     long getDeadlineNanos(long nowNanos) {
-        return urgentSessions.isEmpty() && urgentDealerSessions.isEmpty()
-                ? Math.min(deferredWrites.getDeadlineNanos(), deferredDealerWrites.getDeadlineNanos())
-                : nowNanos;
+        long dueNanos = Math.min(deferredWrites.getDeadlineNanos(), deferredDealerWrites.getDeadlineNanos());
+        if (dueNanos <= nowNanos || !urgentSessions.isEmpty() || !urgentDealerSessions.isEmpty()) {
+            return nowNanos;
+        }
+        return dueNanos == Loop.NO_DEADLINE ? dueNanos : dueNanos + TIMER_SLACK_NANOS;
     }
 
     private static int flushOldest(
