@@ -35,6 +35,7 @@ Any site may have sold any quantity after the backup, and released any reserve. 
 - **The restore also closes the venue and cancels the postings.** A posting in doubt ends by itself, but only when the scan reaches it. Until then an amend that a client resends would add
   quantity that the lost venue may have added and sold.
 - **Incarnations rise by 16,** past any replacement that the backup missed. The search for an event's incarnation now starts at the newest; from the oldest, a restored venue would pay 16 reads for each.
+  The gateway's list of closed logs became an array for the same reason: each request would have scanned its 48 entries three times.
 - **`restore` runs once, and the bootstraps only read.** Nodes that each derived the restore could be given different increments of a backup that was still being copied.
 - **The snapshots have index 2.** A node that is bootstrapped without `--from` has entry 1, and would otherwise apply the later entries to an empty state.
 

@@ -75,7 +75,7 @@ final class ScheduleCommand {
         @Override
         int runSession(Session session) {
             TradingDayStatus status = ControlJson.decodeValue(
-                    session.runOperatorCommand("schedule.show").join(), TradingDayStatus.class);
+                    new Administration(session).readSchedule().join(), TradingDayStatus.class);
             printNote(status.summary() + ".");
             if (!status.schedule().isEmpty()) {
                 TradingSchedule schedule = TradingSchedule.decodeRows(status.schedule());

@@ -165,6 +165,11 @@ public final class Administration {
         return runTradingDayCommand("schedule.load", schedule.encodeRows());
     }
 
+    /** Returns JSON with a {@code summary} of the phase, and the {@code schedule} as the rows of {@link TradingSchedule#decodeRows}. */
+    public CompletableFuture<String> readSchedule() {
+        return runTradingDayCommand("schedule.show", List.of());
+    }
+
     /** Removes the schedule. The venue stays in its current phase. */
     public CompletableFuture<String> clearSchedule() {
         return runTradingDayCommand("schedule.clear", List.of());

@@ -4,9 +4,8 @@ import dev.mulberry.node.feed.Cursor;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
-import java.util.List;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a gateway knows this site to have committed in one shard. Every later leader has at least as much. */
@@ -19,11 +18,11 @@ final class ShardProgress {
     static final Rejection HISTORY_LOST =
             new Rejection(Reason.HISTORY_LOST, "the cursor is beyond the cut-off of a retired site");
 
-    private record ClosedLog(int origin, long lastPosition) {}
+    private static final long[] NO_CUTOFFS = {};
 
     private final Cursor cursor = new Cursor();
-    /** Usually the shared empty list, which is in the processor's cache. */
-    private List<ClosedLog> closedLogs = List.of();
+    /** By incarnation and origin, the last position of a closed log. Usually the shared empty array, which is in the processor's cache. */
+    private long[] cutoffs = NO_CUTOFFS;
 
     private final int shardId;
     private int unreachableSiteMask;
@@ -48,24 +47,21 @@ final class ShardProgress {
 
     /** Returns whether the log was not yet known to be closed. */
     boolean addClosedLog(int origin, long lastPosition) {
-        ClosedLog closedLog = new ClosedLog(origin, lastPosition);
-        if (closedLogs.contains(closedLog)) {
-            return false;
+        int slot = getCutoffSlot(origin, lastPosition);
+        int oldLength = cutoffs.length;
+        if (slot >= oldLength) {
+            cutoffs = Arrays.copyOf(cutoffs, slot + 1);
+            Arrays.fill(cutoffs, oldLength, cutoffs.length, Long.MAX_VALUE);
         }
-        closedLogs = Stream.concat(closedLogs.stream(), Stream.of(closedLog)).toList();
-        return true;
+        boolean isNew = cutoffs[slot] != lastPosition;
+        cutoffs[slot] = lastPosition;
+        return isNew;
     }
 
     /** Returns {@code position}, or the cut-off of its incarnation if the event there was lost with its site. */
     long clampToCutoff(int origin, long position) {
-        for (int i = 0; i < closedLogs.size(); i++) {
-            ClosedLog closedLog = closedLogs.get(i);
-            if (closedLog.origin() == origin
-                    && LogPosition.getIncarnation(closedLog.lastPosition()) == LogPosition.getIncarnation(position)) {
-                return Math.min(position, closedLog.lastPosition());
-            }
-        }
-        return position;
+        int slot = getCutoffSlot(origin, position);
+        return slot < cutoffs.length ? Math.min(position, cutoffs[slot]) : position;
     }
 
     /** Returns why a read should stop waiting for {@code clientCursor}, or null. */
@@ -94,5 +90,9 @@ final class ShardProgress {
             }
         }
         return false;
+    }
+
+    private static int getCutoffSlot(int origin, long position) {
+        return LogPosition.getIncarnation(position) * Protocol.MAX_SITE_COUNT + origin;
     }
 }
