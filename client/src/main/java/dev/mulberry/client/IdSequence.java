@@ -43,8 +43,7 @@ final class IdSequence {
                 boolean usesFreeSlots = values.get(BURST_END_MICROS) - nowMicros > MAX_BURST_MICROS;
                 long requestId = slots.findNextId(previousId, nowMicros, usesFreeSlots);
                 if (values.compareAndSet(LAST_ID, lastId, requestId)) {
-                    values.updateAndGet(
-                            BURST_END_MICROS, endMicros -> Math.max(endMicros, nowMicros) + requestId - previousId);
+                    extendBurst(nowMicros, requestId - previousId);
                     stripe.addId(requestId);
                     return requestId;
                 }
@@ -64,5 +63,13 @@ final class IdSequence {
                 return stripe.containsId(requestId);
             }
         });
+    }
+
+    /** A lambda for {@code updateAndGet} would be allocated for each id. */
+    private void extendBurst(long nowMicros, long stepMicros) {
+        long endMicros;
+        do {
+            endMicros = values.get(BURST_END_MICROS);
+        } while (!values.compareAndSet(BURST_END_MICROS, endMicros, Math.max(endMicros, nowMicros) + stepMicros));
     }
 }

@@ -99,12 +99,11 @@ public final class MulberryClient implements AutoCloseable {
             List<InetSocketAddress> siteAddresses, SessionOptions options, SessionListener listener) {
         SessionLoop loop = loops.get(Math.floorMod(sessionCount.getAndIncrement(), loops.size()));
         RequestTracker tracker = new RequestTracker(listener);
-        SessionDriver driver = loop.openSession(siteAddresses, options, tracker);
-        Session session = new Session(driver, tracker, directory);
+        SessionDriver driver = loop.openSession(siteAddresses, options, tracker, listener);
         return driver.getCore()
                 .getStreamStart()
                 .getCompletionOrTimeout()
-                .thenApply(unused -> session.recordStartClockId());
+                .thenApply(unused -> new Session(driver, tracker, directory).recordStartClockId());
     }
 
     /** Asks every node for the shards that it leads, for {@link SessionOptions#withLeaderRoute}. The routes cover each

@@ -24,11 +24,14 @@ import dev.mulberry.client.report.Reports;
 import dev.mulberry.client.session.Connector;
 import dev.mulberry.client.session.LogQuery;
 import dev.mulberry.client.session.MovePolicy;
+import dev.mulberry.client.session.Prefetcher;
 import dev.mulberry.client.session.Queries;
 import dev.mulberry.client.session.Query;
+import dev.mulberry.client.session.ReferenceClock;
 import dev.mulberry.client.session.ResumeToken;
 import dev.mulberry.client.session.SessionCore;
 import dev.mulberry.client.session.TargetResolver;
+import dev.mulberry.client.session.UnsentIds;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.RawLogPage;
 import dev.mulberry.protocol.Reason;
@@ -55,11 +58,18 @@ public final class Session implements AutoCloseable {
     private final SessionDriver driver;
     private final RequestTracker tracker;
     private final InstrumentDirectory directory;
+    private final RequestIds requestIds;
+    private final UnsentIds unsentIds;
+    private final ReferenceClock referenceClock;
 
+    /** Call after the first logon. */
     Session(SessionDriver driver, RequestTracker tracker, InstrumentDirectory directory) {
         this.driver = driver;
         this.tracker = tracker;
         this.directory = directory;
+        this.requestIds = tracker.getRequestIds();
+        this.unsentIds = requestIds.getUnsentIds();
+        this.referenceClock = driver.getCore().getReferenceClock();
     }
 
     /** Returns the account, and the node of the latest logon. */
@@ -98,6 +108,10 @@ public final class Session implements AutoCloseable {
      * An application with its own rising sequence can use that instead, but must not mix the two on one account.
      */
     public long nextRequestId() {
+        // Their cache misses overlap here. After a lock or a clock read, each would wait for the one before.
+        Prefetcher.loadObject(referenceClock);
+        Prefetcher.loadObject(unsentIds);
+        Prefetcher.loadObject(driver);
         return getRequestIds().generateId();
     }
 
@@ -277,12 +291,11 @@ public final class Session implements AutoCloseable {
                             }
                             Report cancelled =
                                     outcome.reports().get(outcome.reports().size() - 1);
-                            RequestIds ids = tracker.getRequestIds();
                             return new TargetResolver(
                                             cancel,
                                             cancelled,
-                                            ids::hasGenerated,
-                                            ids.getPostingSites(),
+                                            requestIds::hasGenerated,
+                                            requestIds.getPostingSites(),
                                             this::sendQuery)
                                     .resolveTarget(driver.getCore().findUnansweredTag(cancel.targetRequestId()));
                         },
@@ -385,15 +398,15 @@ public final class Session implements AutoCloseable {
         driver.enqueueTask(() -> {
             SessionCore core = driver.getCore();
             core.setStartClockId(boundaryId);
-            core.setPostingSites(tracker.getRequestIds().getPostingSites());
-            core.setUnsentIds(tracker.getRequestIds().getUnsentIds());
+            core.setPostingSites(requestIds.getPostingSites());
+            core.setUnsentIds(unsentIds);
             tracker.setForeignReportFilter(core::isAwaitingStart);
         });
         return this;
     }
 
     private RequestIds getRequestIds() {
-        return tracker.getRequestIds().followClock(driver.getCore().getReferenceClock());
+        return requestIds.followClock(referenceClock);
     }
 
     private CompletableFuture<Instrument> fetchInstrument(String symbol, int instrumentId) {

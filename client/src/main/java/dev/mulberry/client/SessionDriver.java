@@ -25,16 +25,22 @@ final class SessionDriver {
     private final SessionLoop loop;
     private final SessionCore core;
     private final @Nullable Object[] prefetchedObjects;
+    private final SessionListener applicationListener;
     private int timerIndex = SessionTimers.NO_INDEX;
     private boolean calledSincePoll;
 
     SessionDriver(
-            SessionLoop loop, List<InetSocketAddress> addresses, SessionOptions options, SessionListener listener) {
+            SessionLoop loop,
+            List<InetSocketAddress> addresses,
+            SessionOptions options,
+            RequestTracker tracker,
+            SessionListener applicationListener) {
+        this.applicationListener = applicationListener;
         this.loop = loop;
         this.core = new SessionCore(
                 createConnector(addresses),
                 options,
-                listener,
+                tracker,
                 loop.getCodecs(),
                 System::nanoTime,
                 new SplittableRandom(SEED_SOURCE.nextLong()));
@@ -77,7 +83,7 @@ final class SessionDriver {
     /** Sends a {@link Request} or runs a {@link Runnable}. */
     void runCall(Object call) {
         if (!calledSincePoll) {
-            prefetchSession();
+            Prefetcher.loadObjects(prefetchedObjects);
         }
         calledSincePoll = true;
         try {
@@ -91,8 +97,9 @@ final class SessionDriver {
         }
     }
 
-    void prefetchSession() {
-        Prefetcher.loadObjects(prefetchedObjects);
+    void prefetchForInput() {
+        Prefetcher.loadObject(applicationListener);
+        Prefetcher.loadInputObjects(prefetchedObjects);
     }
 
     void pollIfCalled() {

@@ -57,8 +57,12 @@ final class SessionLoop {
         return codecs;
     }
 
-    SessionDriver openSession(List<InetSocketAddress> addresses, SessionOptions options, SessionListener listener) {
-        SessionDriver driver = new SessionDriver(this, addresses, options, listener);
+    SessionDriver openSession(
+            List<InetSocketAddress> addresses,
+            SessionOptions options,
+            RequestTracker tracker,
+            SessionListener applicationListener) {
+        SessionDriver driver = new SessionDriver(this, addresses, options, tracker, applicationListener);
         eventLoop.execute(() -> timers.addSession(driver));
         return driver;
     }

@@ -115,7 +115,7 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Connec
 
     @Override
     public void onBytesReceived(DirectBuffer buffer, int offset, int length) {
-        driver.prefetchSession();
+        driver.prefetchForInput();
         try {
             listener.onBytes(buffer, offset, length);
         } catch (RuntimeException e) {

@@ -39,6 +39,9 @@ final class SessionBenchmark {
     private static final int PASSES_PER_ROUND = 30;
     private static final int ROUND_COUNT = 10;
 
+    /** One event loop sends about this many requests in the 2 ms until a fill, so the session is still cached then. */
+    private static final int ORDERS_UNTIL_FILL = 50;
+
     private final FrameWriter input = new FrameWriter();
     private final ExecutionReportEncoder report = new ExecutionReportEncoder();
     private final ConfirmationEncoder confirmation = new ConfirmationEncoder();
@@ -73,8 +76,14 @@ final class SessionBenchmark {
             fillCount = 0;
             for (int pass = 0; pass < PASSES_PER_ROUND; pass++) {
                 position++;
-                IntStream.range(0, SESSION_COUNT).forEach(this::sendOrder);
-                IntStream.range(0, SESSION_COUNT).forEach(this::receiveFill);
+                for (int index = 0; index < SESSION_COUNT + ORDERS_UNTIL_FILL; index++) {
+                    if (index < SESSION_COUNT) {
+                        sendOrder(index);
+                    }
+                    if (index >= ORDERS_UNTIL_FILL) {
+                        receiveFill(index - ORDERS_UNTIL_FILL);
+                    }
+                }
                 IntStream.range(0, SESSION_COUNT).forEach(this::receiveConfirmation);
             }
             System.out.printf(
@@ -134,7 +143,7 @@ final class SessionBenchmark {
     }
 
     private void receiveFill(int index) {
-        Prefetcher.loadObjects(prefetchedObjects[index]);
+        Prefetcher.loadInputObjects(prefetchedObjects[index]);
         input.beginFrame(report)
                 .shard((short) getInstrument(index).shard())
                 .instrumentId(getInstrument(index).id())
@@ -155,7 +164,7 @@ final class SessionBenchmark {
     }
 
     private void receiveConfirmation(int index) {
-        Prefetcher.loadObjects(prefetchedObjects[index]);
+        Prefetcher.loadInputObjects(prefetchedObjects[index]);
         deliverMessage(
                 activeLinks[index],
                 input.beginFrame(confirmation)

@@ -26,7 +26,7 @@ final class PendingRequestTable {
     }
 
     List<Object> listPrefetchedObjects() {
-        return List.of(this, requestsById);
+        return List.of(requestsById);
     }
 
     boolean isEmpty() {

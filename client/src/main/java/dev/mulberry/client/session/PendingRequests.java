@@ -107,13 +107,15 @@ final class PendingRequests {
         return table.isEmpty();
     }
 
+    /** The first two are those that every poll reads. */
     List<Object> listPrefetchedObjects() {
         return Stream.of(
+                        List.<Object>of(this),
                         table.listPrefetchedObjects(),
                         openRequests.listPrefetchedObjects(),
                         resendDetector.listPrefetchedObjects(),
                         tags.listPrefetchedObjects(),
-                        List.<Object>of(this, sender))
+                        List.<Object>of(sender))
                 .flatMap(List::stream)
                 .toList();
     }

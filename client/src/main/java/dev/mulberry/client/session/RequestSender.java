@@ -94,7 +94,9 @@ final class RequestSender {
     }
 
     void sendHeldRequests(@Nullable FrameWriter writer) {
-        sendAndClear(heldRequests, writer);
+        if (!heldRequests.isEmpty()) {
+            sendAndClear(heldRequests, writer);
+        }
     }
 
     /** Returns whether {@link #poll} has nothing to do until a request is delayed. */

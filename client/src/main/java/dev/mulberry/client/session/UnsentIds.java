@@ -16,12 +16,14 @@ public final class UnsentIds {
     private long highestId;
 
     public synchronized void addId(long requestId) {
+        if (requestId <= highestId) {
+            unsentIds.removeId(requestId);
+        }
         lowestId = Math.min(lowestId, requestId);
         highestId = Math.max(highestId, requestId);
         if (latestId != NO_ID && latestId != requestId) {
             unsentIds.addId(latestId);
         }
-        unsentIds.removeId(requestId);
         latestId = requestId;
     }
 

@@ -171,13 +171,13 @@ final class LoadRun {
                 generator.getConnectionCount(),
                 generator.generatesIds() ? "client library" : "schedule",
                 schedule.requests().findFirstIndex(0)));
+        // This empties the young generation for the load. It pauses the link emulator too, so it precedes the postings.
+        System.gc();
         if (options.cancelEarlierPostings() && mapping.getRequestIdOffset() != 0) {
             generator.cancelEarlierPostings();
         }
         generator.sendSetUp();
-        long idleEndNanos = System.nanoTime() + IDLE_TIME.toNanos();
-        System.gc();
-        Thread.sleep(Duration.ofNanos(idleEndNanos - System.nanoTime()));
+        Thread.sleep(IDLE_TIME);
         requireReplicated("the set-up");
     }
 

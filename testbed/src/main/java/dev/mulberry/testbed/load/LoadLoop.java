@@ -3,6 +3,7 @@ package dev.mulberry.testbed.load;
 import dev.mulberry.client.Session;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.client.session.LeaderRoute;
+import dev.mulberry.client.session.Prefetcher;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.server.os.CpuAffinity;
@@ -178,6 +179,7 @@ final class LoadLoop {
                 int index = log.getRequestIndex(sentCount + slot);
                 preparedInstruments[slot] = getInstrument(index);
                 preparedSessions[slot] = getSession(Connection.getKey(requests, index), preparedInstruments[slot]);
+                Prefetcher.loadObject(preparedSessions[slot]);
             }
             preparedEnd += count;
         }
