@@ -54,3 +54,7 @@ first Logon that was refused. The Logon's SendingTime decides its day: by the ga
 
 One simulator round in five loads a night of a few seconds, and so does a fault kind. `TradingDayChecker` compares each fill and posting with the calendar, and `ScheduledCloses` gives the
 closes to `OperatorChangeChecker`. Each rule has a planted bug whose name starts with `schedule-` or `pre-open-`.
+The checkers caught five of the six in `TradingDayScenarioTest`, and the sixth, `pre-open-refuses-postings`, in seed 3. Seeds 3 and 5 also catch two of the five. A search of 140 s on three threads missed
+`schedule-opens-at-pre-open`, probably because a round's workload often stops before its night ends.
+
+On real processes, a cluster of 0.6.0 with one upgraded site refused both commands at either release. After the upgrade, each site committed each transition within 10 ms of its time.
