@@ -39,7 +39,8 @@ import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 
 /**
- * Counts what nine whole nodes log and send per request, in virtual time. Arguments: {@code WORKLOAD ORDERS_PER_SECOND}.
+ * Counts what nine whole nodes log and send per request, in virtual time. Arguments: {@code WORKLOAD ORDERS_PER_SECOND
+ * BUSY_SHARE}, where a share of 1 paces shipping as on a busy node.
  * journal/decisions/log-shipping.md has the command.
  */
 final class ShippingBenchmark {
@@ -61,20 +62,23 @@ final class ShippingBenchmark {
     public static void main(String[] arguments) {
         WorkloadKind kind = WorkloadKind.valueOf(arguments[0].toUpperCase(Locale.ROOT));
         new ShippingBenchmark()
-                .runWorkload(new Workload(kind, Double.parseDouble(arguments[1]), DURATION, 1, POPULATION));
+                .runWorkload(
+                        new Workload(kind, Double.parseDouble(arguments[1]), DURATION, 1, POPULATION),
+                        Double.parseDouble(arguments[2]));
     }
 
-    private void runWorkload(Workload workload) {
+    private void runWorkload(Workload workload, double busyShare) {
         List<Client> clients = startCluster();
         List<Request> timedRequests = new ArrayList<>();
         for (Request request : workload) {
             if (request.timeNanos() < 0) {
                 clients.get(request.account()).sendRequest(request);
-                scheduler.runFor(Duration.ofNanos(5000));
+                scheduler.runFor(Duration.ofNanos(20_000));
             } else {
                 timedRequests.add(request);
             }
         }
+        cluster.getNodes().forEach(node -> node.setBusyShare(busyShare));
         scheduler.runFor(Duration.ofSeconds(10));
         counts.clear();
         addCount("raft entries", -countEntries());

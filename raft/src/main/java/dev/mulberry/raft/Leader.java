@@ -3,10 +3,8 @@ package dev.mulberry.raft;
 import dev.mulberry.raft.RaftStatus.RoleName;
 import dev.mulberry.raft.RaftStatus.WaitReason;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -116,10 +114,14 @@ final class Leader implements Role {
     }
 
     List<Integer> getUpToDateNodeIds() {
-        Stream<Integer> followerIds = Arrays.stream(followers)
-                .filter(follower -> follower.isUpToDate(upToDateIndex))
-                .map(follower -> follower.nodeId);
-        return Stream.concat(Stream.of(state.nodeId), followerIds).toList();
+        List<Integer> nodeIds = new ArrayList<>();
+        nodeIds.add(state.nodeId);
+        for (FollowerProgress follower : followers) {
+            if (follower.isUpToDate(upToDateIndex)) {
+                nodeIds.add(follower.nodeId);
+            }
+        }
+        return List.copyOf(nodeIds);
     }
 
     /** Returns the last index that no responsive member still needs. */

@@ -50,6 +50,11 @@ final class RaftLog {
     private long basePosition;
     private long appliedPosition;
 
+    /** The entries from {@link #lastTermIndex} on have this term, so the steady state reads no slot for it. */
+    private long lastTerm;
+
+    private long lastTermIndex;
+
     /** {@code cursor} may be shared with other logs of this thread. */
     RaftLog(int chunkBytes, EntryCursor cursor, SnapshotMetadata base) {
         bytes = new ChunkedBytes(chunkBytes);
@@ -74,7 +79,7 @@ final class RaftLog {
     }
 
     long getTerm(long index) {
-        return readSlot(index, TERM);
+        return index >= lastTermIndex && index <= lastIndex ? lastTerm : readSlot(index, TERM);
     }
 
     EntryId getPosition(long index) {
@@ -110,7 +115,7 @@ final class RaftLog {
 
     /** Returns the size of the entries after the applied index, through {@code endIndex}. */
     long countUnappliedBytes(long endIndex) {
-        return (endIndex == lastIndex ? bytes.getEndPosition() : getEndPosition(endIndex)) - appliedPosition;
+        return getEndPosition(endIndex) - appliedPosition;
     }
 
     /** Returns the size of the applied entries. */
@@ -260,6 +265,7 @@ final class RaftLog {
             configurations.removeFirst();
         }
         baseIndex = index;
+        lastTermIndex = Math.max(lastTermIndex, index);
         appliedIndex = Math.max(appliedIndex, index);
         commitIndex = Math.max(commitIndex, index);
     }
@@ -275,6 +281,7 @@ final class RaftLog {
         appliedIndex = baseIndex;
         commitIndex = baseIndex;
         lastIndex = baseIndex;
+        lastTermIndex = Long.MAX_VALUE;
         fillLastSlot(base.term());
     }
 
@@ -289,6 +296,10 @@ final class RaftLog {
     }
 
     private void fillLastSlot(long term) {
+        if (term != lastTerm || lastTermIndex > lastIndex) {
+            lastTerm = term;
+            lastTermIndex = lastIndex;
+        }
         int slot = getSlot(lastIndex);
         slots[slot + TERM] = term;
         slots[slot + END_POSITION] = bytes.getEndPosition();
@@ -297,6 +308,7 @@ final class RaftLog {
     private void truncateAfter(long index) {
         bytes.truncateAt(getEndPosition(index));
         lastIndex = index;
+        lastTermIndex = Long.MAX_VALUE;
         while (configurations.getLast().index() > index) {
             configurations.removeLast();
         }
@@ -321,7 +333,7 @@ final class RaftLog {
     }
 
     private long getEndPosition(long index) {
-        return readSlot(index, END_POSITION);
+        return index == lastIndex ? bytes.getEndPosition() : readSlot(index, END_POSITION);
     }
 
     private long readSlot(long index, int word) {

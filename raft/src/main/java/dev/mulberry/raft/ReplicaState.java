@@ -94,7 +94,10 @@ final class ReplicaState {
 
     /** Returns whether this replica could serve almost at once if it were elected. */
     boolean isCaughtUp() {
-        return recovery.isRecovered() && log.countUnappliedBytes(log.getCommitIndex()) <= settings.maxInFlightBytes();
+        // The first comparison usually spares the second its cache miss.
+        return recovery.isRecovered()
+                && (log.countUnappliedBytes(log.getLastIndex()) <= settings.maxInFlightBytes()
+                        || log.countUnappliedBytes(log.getCommitIndex()) <= settings.maxInFlightBytes());
     }
 
     /** Returns the election timeout, doubled for each term that has just failed to commit, so that slow machines elect too. */

@@ -57,6 +57,11 @@ final class ShardControlService implements ShardService {
     }
 
     @Override
+    public boolean listensAsLeader() {
+        return false;
+    }
+
+    @Override
     public int getSchemaId() {
         return ControlMessage.SCHEMA_ID;
     }

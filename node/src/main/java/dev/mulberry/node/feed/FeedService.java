@@ -180,11 +180,14 @@ public final class FeedService implements ShardService {
             return Loop.NO_DEADLINE;
         }
         queryServer.startWaitingSteps(nowNanos);
-        return flushSubscriptions(nowNanos);
+        // Events and confirmations wait for publishResults, where all shards share one write to each gateway.
+        return subscriptions.hasUrgentSubscription() || nowNanos >= expiryCheckNanos
+                ? flushSubscriptions(nowNanos)
+                : Math.min(expiryCheckNanos, disconnectTimers.poll(nowNanos));
     }
 
     @Override
-    public long onEntriesApplied(long nowNanos) {
+    public long publishResults(long nowNanos) {
         int closedLogCount = history.countClosedLogs();
         if (closedLogCount != checkedClosedLogCount) {
             checkedClosedLogCount = closedLogCount;

@@ -104,7 +104,7 @@ final class Subscription implements CommandSender {
 
     void close() {
         open = false;
-        table.markDue(this);
+        table.markUrgent(this);
     }
 
     /** Returns whether the batch is the next one of this subscription. Any other batch with this id closes it. */
@@ -119,7 +119,14 @@ final class Subscription implements CommandSender {
         return open;
     }
 
+    /** Makes the next poll send a batch. */
     void requireSend() {
+        sendRequired = true;
+        table.markUrgent(this);
+    }
+
+    /** Makes the next publication of results send a batch. */
+    private void requireLaterSend() {
         sendRequired = true;
         table.markDue(this);
     }
@@ -127,7 +134,7 @@ final class Subscription implements CommandSender {
     @Override
     public void onCommandApplied(long commandNumber) {
         appliedCommandNumber = commandNumber;
-        requireSend();
+        requireLaterSend();
     }
 
     void addEvent(int origin, long index, Event event) {
@@ -138,10 +145,12 @@ final class Subscription implements CommandSender {
         if (origin == site && event.getType() == EventType.FILL) {
             awaitedConfirmedIndex = index;
         }
-        endItem(batch.beginMessage(loopState.eventEncoder)
+        batch.endMessage(batch.beginMessage(loopState.eventEncoder)
                 .origin((short) origin)
                 .position(position)
                 .putEvent(event.getBuffer(), event.getOffset(), event.getLength()));
+        requireLaterSend();
+        sendIfFull();
     }
 
     void addReplayPage(long replayId, MergedPage page, boolean live) {
@@ -207,7 +216,7 @@ final class Subscription implements CommandSender {
 
     void onConfirmed(long confirmedIndex) {
         if (sentConfirmedIndex < awaitedConfirmedIndex && sentConfirmedIndex < confirmedIndex) {
-            requireSend();
+            requireLaterSend();
         }
     }
 
@@ -235,6 +244,10 @@ final class Subscription implements CommandSender {
     private void endItem(MessageEncoderFlyweight encoder) {
         batch.endMessage(encoder);
         requireSend();
+        sendIfFull();
+    }
+
+    private void sendIfFull() {
         if (batch.getLength() >= FULL_BATCH_BYTES) {
             sendBatch();
         }

@@ -23,6 +23,8 @@ final class SubscriptionTable {
     /** The head of a list through {@link Subscription#nextDue}. */
     private @Nullable Subscription firstDue;
 
+    private boolean hasUrgentSubscription;
+
     /** Returns a view of the subscriptions, including closed ones that have not been removed yet. */
     List<Subscription> getSubscriptions() {
         return subscriptions;
@@ -78,6 +80,16 @@ final class SubscriptionTable {
         }
     }
 
+    /** Like {@link #markDue}, for output that no publication of results may follow. */
+    void markUrgent(Subscription subscription) {
+        markDue(subscription);
+        hasUrgentSubscription = true;
+    }
+
+    boolean hasUrgentSubscription() {
+        return hasUrgentSubscription;
+    }
+
     @Nullable
     Subscription takeDueSubscription() {
         Subscription subscription = firstDue;
@@ -85,6 +97,8 @@ final class SubscriptionTable {
             firstDue = subscription.nextDue;
             subscription.nextDue = null;
             subscription.isDue = false;
+        } else {
+            hasUrgentSubscription = false;
         }
         return subscription;
     }

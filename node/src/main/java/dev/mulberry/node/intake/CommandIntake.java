@@ -8,7 +8,7 @@ import dev.mulberry.engine.command.OrderCommandDecoder;
 import dev.mulberry.engine.command.PostCommandDecoder;
 import dev.mulberry.node.feed.codec.CommandDecoder;
 import dev.mulberry.node.runtime.EngineMemoryBudget.Verdict;
-import dev.mulberry.node.runtime.RowQueue;
+import dev.mulberry.node.runtime.TupleQueue;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.protocol.Reason;
 import java.util.ArrayDeque;
@@ -35,7 +35,7 @@ public final class CommandIntake {
     private static final int ACCOUNT_ID = 1;
     private static final int REQUEST_ID = 2;
 
-    private final RowQueue unappliedCommands = new RowQueue(3);
+    private final TupleQueue unappliedCommands = new TupleQueue(3);
     private final ArrayDeque<CommandSender> senders = new ArrayDeque<>();
 
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
@@ -86,7 +86,7 @@ public final class CommandIntake {
 
     private void proposeCommand(CommandSender sender, CommandDecoder command, DirectBuffer commandBytes) {
         unappliedCommands
-                .addRow()
+                .addTuple()
                 .setLast(COMMAND_NUMBER, command.commandNumber())
                 .setLast(ACCOUNT_ID, command.accountId())
                 .setLast(REQUEST_ID, command.requestId());
@@ -127,7 +127,7 @@ public final class CommandIntake {
     }
 
     public void submitOwnCommand(DirectBuffer command, int length) {
-        unappliedCommands.addRow().setLast(COMMAND_NUMBER, OWN_COMMAND);
+        unappliedCommands.addTuple().setLast(COMMAND_NUMBER, OWN_COMMAND);
         shard.propose(command, 0, length);
     }
 

@@ -1,17 +1,18 @@
 package dev.mulberry.node.replica;
 
 import dev.mulberry.node.runtime.LoopContext;
+import dev.mulberry.node.runtime.TupleQueue;
 import dev.mulberry.raft.RaftGroup;
 import java.util.function.LongConsumer;
-import org.agrona.collections.LongArrayQueue;
 
 /** The unapplied entries of one leader whose answers a client awaits. A wrong index costs only latency. */
 final class AwaitedEntries {
-    private final LongArrayQueue indexes = new LongArrayQueue();
+    // The columns of entries.
+    private static final int INDEX = 0;
+    private static final int FIRST_ARRIVAL_NANOS = 1;
+    private static final int PROPOSAL_NANOS = 2;
 
-    /** For each entry, the arrival of its first request and then its proposal. */
-    private final LongArrayQueue timesNanos = new LongArrayQueue();
-
+    private final TupleQueue entries = new TupleQueue(3);
     private final int group;
     private final RaftGroup raftGroup;
     private final LoopContext loop;
@@ -27,21 +28,22 @@ final class AwaitedEntries {
     }
 
     void addLastEntry(long arrivalNanos, long nowNanos) {
-        indexes.addLong(raftGroup.getLastIndex());
-        timesNanos.addLong(arrivalNanos);
-        timesNanos.addLong(nowNanos);
+        entries.addTuple()
+                .setLast(INDEX, raftGroup.getLastIndex())
+                .setLast(FIRST_ARRIVAL_NANOS, arrivalNanos)
+                .setLast(PROPOSAL_NANOS, nowNanos);
     }
 
     boolean hasCommittedEntry() {
-        return !indexes.isEmpty() && indexes.peekLong() <= raftGroup.getCommitIndex();
+        return !entries.isEmpty() && entries.getFirst(INDEX) <= raftGroup.getCommitIndex();
     }
 
     /** {@code eventIndex} is the last applied event of the local origin log. */
     void removeAppliedEntries(long eventIndex, long nowNanos) {
-        while (!indexes.isEmpty() && indexes.peekLong() <= raftGroup.getAppliedIndex()) {
-            indexes.pollLong();
-            long arrivalNanos = timesNanos.pollLong();
-            long proposalNanos = timesNanos.pollLong();
+        while (!entries.isEmpty() && entries.getFirst(INDEX) <= raftGroup.getAppliedIndex()) {
+            long arrivalNanos = entries.getFirst(FIRST_ARRIVAL_NANOS);
+            long proposalNanos = entries.getFirst(PROPOSAL_NANOS);
+            entries.removeFirst();
             commitWaitListener.accept(nowNanos - proposalNanos);
             loop.traceEntry(group, previousEventIndex + 1, eventIndex, arrivalNanos, proposalNanos, nowNanos);
         }
@@ -49,7 +51,6 @@ final class AwaitedEntries {
     }
 
     void clear() {
-        indexes.clear();
-        timesNanos.clear();
+        entries.clear();
     }
 }

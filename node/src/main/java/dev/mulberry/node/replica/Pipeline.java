@@ -20,7 +20,7 @@ final class Pipeline {
     private static final long PROPOSAL_INTERVAL_NANOS = 500_000;
     private static final int PROPOSALS_PER_COMMIT_WAIT = 3;
 
-    /** The results of imports wait this long at most to share the writes of the next answers. */
+    /** Confirmations and the results of imports wait this long at most to share the writes of the next answers. */
     private static final long MAX_PUBLISH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     // Indexed like the replicas, and flat so that an iteration does not touch idle ones.
@@ -94,6 +94,13 @@ final class Pipeline {
         replicationDeadlinesNanos[replicaIndex] = 0;
     }
 
+    /** Publishes a replica's results with the next answers, and at most {@link #MAX_PUBLISH_DELAY_NANOS} after {@code nowNanos}. */
+    void requestPublication(int replicaIndex, long nowNanos) {
+        unpublishedMask |= 1L << replicaIndex;
+        publishDeadlineNanos =
+                Math.min(publishDeadlineNanos, Math.max(earliestPublishNanos, nowNanos + MAX_PUBLISH_DELAY_NANOS));
+    }
+
     void onEntryProposed(int replicaIndex) {
         hasProposed = true;
         requestReplication(replicaIndex);
@@ -141,9 +148,7 @@ final class Pipeline {
     private void onEntriesApplied(int index) {
         replicas.get(index).onEntriesApplied(getNowNanos());
         if (replicas.get(index).isLeader()) {
-            unpublishedMask |= 1L << index;
-            publishDeadlineNanos = Math.min(
-                    publishDeadlineNanos, Math.max(earliestPublishNanos, stageStartNanos + MAX_PUBLISH_DELAY_NANOS));
+            requestPublication(index, stageStartNanos);
         }
     }
 

@@ -146,6 +146,11 @@ public final class Replica implements ApplyScheduler.Backlog {
         pipeline.requestReplication(indexInHost);
     }
 
+    /** Schedules {@link ReplicatedStateMachine#publishResults} for a result that no entry has produced. */
+    public void requestPublication() {
+        pipeline.requestPublication(indexInHost, host.getNowNanos());
+    }
+
     int getGroup() {
         return group;
     }

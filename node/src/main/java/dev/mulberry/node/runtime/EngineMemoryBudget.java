@@ -44,7 +44,11 @@ public final class EngineMemoryBudget {
     /** Accounts with few retained requests may exceed the limit by this fraction. */
     private static final int REQUEST_ALLOWANCE_DIVISOR = 4;
 
-    private static final long REFRESH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    /** A refresh takes a loop 250 µs. At 500,000 new rows a second, its interval lets the totals miss 3% of the limit. */
+    private static final long REFRESH_NANOS_PER_ROW = 60;
+
+    private static final long MIN_REFRESH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long MAX_REFRESH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** Whether a request may add a row. */
     public enum Verdict {
@@ -85,12 +89,13 @@ public final class EngineMemoryBudget {
         enginesByShard.set(shardId, engine);
     }
 
-    /** Sums the engines' counts again if the totals, which the other methods use, are over 20 ms old. */
+    /** Sums the engines' counts again if the totals, which the other methods use, are older than the refresh interval. */
     public void refreshTotals(long nowNanos) {
         if (nowNanos < nextRefreshNanos) {
             return;
         }
-        nextRefreshNanos = nowNanos + REFRESH_INTERVAL_NANOS;
+        nextRefreshNanos = nowNanos
+                + Math.clamp(rowLimit * REFRESH_NANOS_PER_ROW, MIN_REFRESH_INTERVAL_NANOS, MAX_REFRESH_INTERVAL_NANOS);
         long liveRows = 0;
         long pendingRows = 0;
         long allocatedRows = 0;

@@ -110,7 +110,7 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
 
     @Override
     public long publishResults(long nowNanos) {
-        return Math.min(services.onEntriesApplied(nowNanos), getProposalDeadlineNanos(nowNanos));
+        return Math.min(services.publishResults(nowNanos), getProposalDeadlineNanos(nowNanos));
     }
 
     @Override
@@ -323,7 +323,7 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     public void raiseConfirmedIndex(long index) {
         if (index > confirmedIndex) {
             confirmedIndex = index;
-            services.requestListenerPoll();
+            replica.requestPublication();
         }
     }
 

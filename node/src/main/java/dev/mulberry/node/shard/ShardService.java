@@ -19,7 +19,7 @@ public interface ShardService extends EngineListener {
         return true;
     }
 
-    /** Returns whether a leader's engine must call this service, and {@link #onEntriesApplied} after it. */
+    /** Returns whether a leader's engine must call this service, and {@link #publishResults} after it. */
     default boolean listensAsLeader() {
         return true;
     }
@@ -42,12 +42,13 @@ public interface ShardService extends EngineListener {
     /**
      * Does pending work and returns the next monotonic deadline. It is called by that deadline, and after a message for this
      * service, a disconnection, a leadership change or {@link Shard#requestPoll}. On a leader it is also called after a
-     * control command and at least every 50 ms, and on a leader's listeners after {@link Shard#raiseConfirmedIndex}.
+     * control command and at least every 50 ms.
      */
     long poll(long nowNanos);
 
-    /** Sends the results of the entries that a leader has just applied. Returns a deadline, which can only advance the next poll. */
-    default long onEntriesApplied(long nowNanos) {
+    /** On a leader, follows applied entries and {@link Shard#raiseConfirmedIndex}, at a time when all shards share the writes to
+     * the gateways. Returns a deadline, which can only advance the next poll. */
+    default long publishResults(long nowNanos) {
         return poll(nowNanos);
     }
 }

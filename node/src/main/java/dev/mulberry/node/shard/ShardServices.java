@@ -55,10 +55,6 @@ final class ShardServices {
         requestedMask = (1 << services.length) - 1;
     }
 
-    void requestListenerPoll() {
-        requestedMask |= leaderListenerMask;
-    }
-
     /** Returns the next deadline. */
     long pollDueServices(long nowNanos) {
         for (int index = 0; index < deadlinesNanos.length; index++) {
@@ -72,10 +68,10 @@ final class ShardServices {
     }
 
     /** Returns the next deadline of {@link #pollDueServices}. */
-    long onEntriesApplied(long nowNanos) {
+    long publishResults(long nowNanos) {
         for (int mask = leaderListenerMask; mask != 0; mask &= mask - 1) {
             int index = Integer.numberOfTrailingZeros(mask);
-            deadlinesNanos[index] = Math.min(deadlinesNanos[index], services[index].onEntriesApplied(nowNanos));
+            deadlinesNanos[index] = Math.min(deadlinesNanos[index], services[index].publishResults(nowNanos));
         }
         return getDeadlineNanos(nowNanos);
     }

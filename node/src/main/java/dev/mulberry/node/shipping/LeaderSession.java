@@ -140,7 +140,7 @@ final class LeaderSession {
         }
     }
 
-    /** Makes the next call of {@link #poll} or {@link #onEntriesApplied} poll the exporters. */
+    /** Makes the next call of {@link #poll} or {@link #publishResults} poll the exporters. */
     void requestExport() {
         exportDeadlineNanos = 0;
     }
@@ -176,7 +176,7 @@ final class LeaderSession {
         return deadlineNanos;
     }
 
-    long onEntriesApplied(long nowNanos) {
+    long publishResults(long nowNanos) {
         importer.sampleCommitLatency(nowNanos);
         confirmations.answerRequests();
         return pollExporters(nowNanos);

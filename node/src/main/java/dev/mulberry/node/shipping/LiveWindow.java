@@ -1,6 +1,6 @@
 package dev.mulberry.node.shipping;
 
-import dev.mulberry.node.runtime.RowQueue;
+import dev.mulberry.node.runtime.TupleQueue;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -16,8 +16,8 @@ final class LiveWindow {
     private static final int SENT_NANOS = 1;
     private static final int LAST_INDEX = 2;
 
-    private final RowQueue unacknowledgedBatches = new RowQueue(3);
-    private final RowQueue acknowledgedBatches = new RowQueue(2);
+    private final TupleQueue unacknowledgedBatches = new TupleQueue(3);
+    private final TupleQueue acknowledgedBatches = new TupleQueue(2);
     private final int minBytes;
     private long unacknowledgedBytes;
     private long acknowledgedBytes;
@@ -39,7 +39,7 @@ final class LiveWindow {
             unacknowledgedBatches.removeLast();
         }
         unacknowledgedBatches
-                .addRow()
+                .addTuple()
                 .setLast(SIZE_BYTES, sizeBytes)
                 .setLast(SENT_NANOS, nowNanos)
                 .setLast(LAST_INDEX, lastIndex);
@@ -50,7 +50,7 @@ final class LiveWindow {
         while (!unacknowledgedBatches.isEmpty() && unacknowledgedBatches.getFirst(LAST_INDEX) <= receivedIndex) {
             long sizeBytes = unacknowledgedBatches.getFirst(SIZE_BYTES);
             acknowledgedBatches
-                    .addRow()
+                    .addTuple()
                     .setLast(SIZE_BYTES, sizeBytes)
                     .setLast(SENT_NANOS, unacknowledgedBatches.getFirst(SENT_NANOS));
             unacknowledgedBatches.removeFirst();

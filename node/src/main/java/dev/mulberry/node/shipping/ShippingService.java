@@ -95,8 +95,8 @@ public final class ShippingService implements ShardService {
     }
 
     @Override
-    public long onEntriesApplied(long nowNanos) {
-        return session == null ? Loop.NO_DEADLINE : session.onEntriesApplied(nowNanos);
+    public long publishResults(long nowNanos) {
+        return session == null ? Loop.NO_DEADLINE : session.publishResults(nowNanos);
     }
 
     @Override

@@ -120,7 +120,8 @@ final class SiteExporter {
         }
         hasUrgentEvent |= hasCancel && nowNanos >= quietFromNanos;
         if (hasUrgentEvent || nowNanos >= sendDeadlineNanos) {
-            sendBatches(confirmationIndex, nowNanos);
+            // The answer to a batch between ticks would cost a write of its own.
+            sendBatches(nowNanos >= sendDeadlineNanos ? confirmationIndex : 0, nowNanos);
             sendDeadlineNanos = hasSendableEvents() ? nowNanos : Loop.NO_DEADLINE;
         }
         cancelForwarder.flushCancels();

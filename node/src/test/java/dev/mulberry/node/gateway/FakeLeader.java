@@ -104,7 +104,7 @@ final class FakeLeader extends InMemoryLeader {
             }
             entry.writeHeader(stamping ? venue.getWallNanos() : HybridTimestamp.UNSTAMPED, nowNanos, true);
             engine.apply(entry.getBuffer(), 0, entry.getLength());
-            venue.meter.measureCall(() -> service.onEntriesApplied(nowNanos));
+            venue.meter.measureCall(() -> service.publishResults(nowNanos));
         }
     }
 

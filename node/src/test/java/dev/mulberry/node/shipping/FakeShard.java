@@ -231,7 +231,7 @@ final class FakeShard extends InMemoryLeader {
     private void applyEntry(byte[] bytes) {
         commandLog.add(bytes);
         engine.apply(new UnsafeBuffer(bytes), 0, bytes.length);
-        deadlineNanos = Math.min(deadlineNanos, service.onEntriesApplied(sites.getMonotonicNanos()));
+        deadlineNanos = Math.min(deadlineNanos, service.publishResults(sites.getMonotonicNanos()));
     }
 
     private void startService(int nodeNumber) {

@@ -9,15 +9,19 @@ import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.shipping.SiteLinkStatus.Condition;
 import dev.mulberry.node.shipping.SiteLinkStatus.Route;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StreamingTest {
+    private static final int BUSY_TICK_MILLIS = 12;
+
     private final ThreeSites sites = new ThreeSites(1, 16);
 
     @BeforeEach
@@ -33,6 +37,30 @@ class StreamingTest {
             assertThat(sites.measureConfirmation(order % 3)).isBetween(70, 70 + 2 * 4 + 3);
         }
         assertThat(sites.getShard(A).getStatus(B).roundTripNanos()).isEqualTo(TimeUnit.MILLISECONDS.toNanos(70));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"35, 35", "20, 35", "35, 20"})
+    void busySiteConfirmsAfterOneTickAndItsShortestRoundTrip(int delayToBMillis, int delayToCMillis) {
+        sites.network.setDelay(A, B, delayToBMillis);
+        sites.network.setDelay(A, C, delayToCMillis);
+        sites.busyShare = 1;
+        sites.runLoad(1000, 1);
+        int maxDelayMillis = 2 * Math.min(delayToBMillis, delayToCMillis) + BUSY_TICK_MILLIS + 1;
+
+        List<Long> lastIndexes = new ArrayList<>();
+        int importCountBefore = sites.getShard(B).countOwnEvents(EventType.IMPORTED);
+        for (int millis = 0; millis < 600; millis++) {
+            sites.runLoad(1, 1);
+            lastIndexes.add(sites.getEngine(A).getLastIndex(A));
+            if (millis >= maxDelayMillis) {
+                assertThat(sites.getShard(A).getConfirmedIndex())
+                        .isGreaterThanOrEqualTo(lastIndexes.get(millis - maxDelayMillis));
+            }
+        }
+
+        assertThat(sites.getShard(B).countOwnEvents(EventType.IMPORTED) - importCountBefore)
+                .isLessThanOrEqualTo(600 / BUSY_TICK_MILLIS + 1);
     }
 
     @Test

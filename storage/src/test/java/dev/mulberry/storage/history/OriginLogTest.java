@@ -73,6 +73,35 @@ class OriginLogTest {
     }
 
     @Test
+    void recentRangeHoldsConsecutiveEventsUpToBothLimits() {
+        run.appendThrough(200);
+        Random random = new Random(3);
+        HistoryEvent range = new HistoryEvent();
+        HistoryEvent event = new HistoryEvent();
+        int multipleEventCount = 0;
+        for (int index = 1; index <= 200; index++) {
+            long maxIndex = index + random.nextLong(8);
+            int maxBytes = 1 + random.nextInt(200);
+            assertThat(run.log.readRecentRange(index, maxIndex, maxBytes, range))
+                    .isTrue();
+
+            assertThat(range.getIndex()).isBetween((long) index, maxIndex);
+            assertThat(range.getRunningHash())
+                    .isEqualTo(getPosition(range.getIndex()).runningHash());
+            int length = 0;
+            for (long member = index; member <= range.getIndex(); member++) {
+                run.log.readRecent(member, event);
+                assertThat(length).isLessThan(maxBytes);
+                assertThat(event.getOffset()).isEqualTo(range.getOffset() + length);
+                length += event.getLength();
+            }
+            assertThat(range.getLength()).isEqualTo(length);
+            multipleEventCount += range.getIndex() > index ? 1 : 0;
+        }
+        assertThat(multipleEventCount).isGreaterThan(50);
+    }
+
+    @Test
     void runningHashIsAvailableAtEveryIndex() {
         run.appendAndSync(300);
         for (int index = 0; index <= 300; index++) {

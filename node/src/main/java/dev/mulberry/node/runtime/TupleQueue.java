@@ -3,32 +3,28 @@ package dev.mulberry.node.runtime;
 import java.util.Objects;
 
 /**
- * A queue of rows with a fixed number of {@code long} columns, in one growing array. It restarts at the front of the array
+ * A queue of tuples with a fixed number of {@code long} columns, in one growing array. It restarts at the front of the array
  * whenever it is empty, so a queue that is usually short keeps to the same cache lines.
  */
-public final class RowQueue {
-    private static final int INITIAL_ROW_COUNT = 4;
+public final class TupleQueue {
+    private static final int INITIAL_TUPLE_COUNT = 4;
 
     private final int columnCount;
     private long[] cells;
     private int startOffset;
     private int endOffset;
 
-    public RowQueue(int columnCount) {
+    public TupleQueue(int columnCount) {
         this.columnCount = columnCount;
-        cells = new long[INITIAL_ROW_COUNT * columnCount];
+        cells = new long[INITIAL_TUPLE_COUNT * columnCount];
     }
 
     public boolean isEmpty() {
         return startOffset == endOffset;
     }
 
-    public int getRowCount() {
-        return (endOffset - startOffset) / columnCount;
-    }
-
-    /** Adds a last row, whose columns are undefined until {@link #setLast} sets them. */
-    public RowQueue addRow() {
+    /** Adds a last tuple, whose columns are undefined until {@link #setLast} sets them. */
+    public TupleQueue addTuple() {
         if (endOffset == cells.length) {
             int length = endOffset - startOffset;
             long[] target = 2 * length > cells.length ? new long[2 * cells.length] : cells;
@@ -41,22 +37,17 @@ public final class RowQueue {
         return this;
     }
 
-    public RowQueue setLast(int column, long value) {
+    public TupleQueue setLast(int column, long value) {
         cells[endOffset - columnCount + column] = value;
         return this;
     }
 
-    /** Returns a cell of {@code row}, which counts from the oldest. */
-    public long getCell(int row, int column) {
-        return cells[startOffset + Objects.checkIndex(row * columnCount + column, endOffset - startOffset)];
-    }
-
     public long getFirst(int column) {
-        return getCell(0, column);
+        return cells[Objects.checkIndex(startOffset + column, endOffset)];
     }
 
     public long getLast(int column) {
-        return getCell(getRowCount() - 1, column);
+        return cells[endOffset - columnCount + column];
     }
 
     /** Does nothing if the queue is empty. */
