@@ -1,6 +1,7 @@
 package dev.mulberry.node.shipping;
 
 import dev.mulberry.node.runtime.Loop;
+import dev.mulberry.node.runtime.NodeId;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -9,7 +10,8 @@ import java.util.concurrent.TimeUnit;
  * Without such requests a shard imports half an interval before it sends, so that both peers' batches share one entry.
  *
  * <p>On a busy node, a shard uses only every second or third tick, and the shards import at different times. Otherwise orders
- * would wait behind the imports of all shards at once. See journal/decisions/pacing.md.
+ * would wait behind the imports of all shards at once. All shards with the same receiving node use the same tick, so the writes
+ * fall in proportion. See journal/decisions/pacing.md and journal/measurements/shard-loop-cpu.md.
  */
 final class ShippingTicks {
     /** A shard that has not shipped for this long gains nothing from batching. */
@@ -23,7 +25,6 @@ final class ShippingTicks {
 
     private final int shardId;
     private long intervalNanos;
-    private long sendPhaseNanos;
     private long importPhaseNanos;
 
     ShippingTicks(int shardId) {
@@ -35,8 +36,7 @@ final class ShippingTicks {
         long tickCount = 1 + Math.round(loadPressure * MAX_SKIPPED_TICK_COUNT);
         intervalNanos = tickCount * TICK_NANOS;
         // A node starts as the leader of every third shard, so the remainder of the id itself would not spread them.
-        sendPhaseNanos = shardId / IMPORT_PHASE_COUNT * TICK_NANOS;
-        importPhaseNanos = sendPhaseNanos
+        importPhaseNanos = shardId / IMPORT_PHASE_COUNT * TICK_NANOS
                 + TICK_NANOS / 2
                 + (tickCount == 1 ? 0 : shardId % IMPORT_PHASE_COUNT * TICK_NANOS / IMPORT_PHASE_COUNT);
     }
@@ -59,7 +59,8 @@ final class ShippingTicks {
         return Loop.computeNextTick(nowNanos + phaseNanos, checkIntervalNanos) - phaseNanos;
     }
 
-    long computeNextSendTick(long nowNanos) {
+    long computeNextSendTick(int receiverNodeId, long nowNanos) {
+        long sendPhaseNanos = NodeId.getNumber(receiverNodeId) * TICK_NANOS;
         return Loop.computeNextTick(nowNanos + sendPhaseNanos, intervalNanos) - sendPhaseNanos;
     }
 }

@@ -126,7 +126,7 @@ final class SiteExporter {
         }
         cancelForwarder.flushCancels();
         if (sendDeadlineNanos == Loop.NO_DEADLINE && (hasSendableEvents() || cancelForwarder.isScanDue(nowNanos))) {
-            sendDeadlineNanos = ticks.computeNextSendTick(nowNanos);
+            sendDeadlineNanos = ticks.computeNextSendTick(link.getLeaderNodeId(), nowNanos);
         }
         long deadlineNanos = Math.min(sendDeadlineNanos, deferredForwarder.poll(nowNanos));
         for (OutboundStream stream : streamsByOrigin) {
