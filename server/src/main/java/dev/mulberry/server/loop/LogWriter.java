@@ -36,6 +36,10 @@ public final class LogWriter {
     private final EventRing slowCommits = new EventRing(EventKind.LOG_WRITE);
     private @Nullable RingLogWriter ringWriter;
     private volatile boolean running = true;
+
+    /** When the thread was first woken since it last looked for a batch, or 0. */
+    private volatile long wakeNanos;
+
     private volatile List<Integer> requestedCpus = List.of();
 
     public LogWriter(WriteAheadLog log, Counters counters, FailureHandler failureHandler) {
@@ -102,6 +106,9 @@ public final class LogWriter {
     }
 
     void wakeThread() {
+        if (wakeNanos == 0) {
+            wakeNanos = System.nanoTime();
+        }
         LockSupport.unpark(thread);
     }
 
@@ -119,6 +126,11 @@ public final class LogWriter {
             return ringWriter.commitDelegatedBatch();
         }
         long startNanos = System.nanoTime();
+        long dueNanos = wakeNanos;
+        wakeNanos = 0;
+        if (dueNanos != 0 && slowCommits.isSlow(startNanos - dueNanos)) {
+            slowCommits.appendEvent(dueNanos, startNanos - dueNanos, 0);
+        }
         if (!log.writeBatch()) {
             return false;
         }
