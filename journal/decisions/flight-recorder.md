@@ -22,8 +22,11 @@ only those threads that could hold the order then. A commit goes to the leader's
 because the slowest costs nothing. What no delay covers stays with its stage, or is unattributed if the stage is unknown too.
 
 **What a thread did.** CPU time, run-queue time, voluntary switches and page faults take three system calls. Reading them in every iteration would add about
-three calls per request. They are read once per millisecond and after each stall; the short iterations since the last reading count as CPU time, and the
+three calls per request. They are read every 2 ms and after each stall; the short iterations since the last reading count as CPU time, and the
 loop's own sleeps are subtracted from the switches. What remains without a switch is the hypervisor's.
+
+**Cost.** In a loop that did nothing else, an iteration without a reading took 7 ns, and a reading 3.0 to 3.4 µs of thread CPU time. That is 0.16% of a loop, or
+0.2 µs per request over 27 loops at the peak. It was not compared on a cluster, whose runs differ by more.
 
 ## What went wrong
 

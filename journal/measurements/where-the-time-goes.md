@@ -68,3 +68,15 @@ This is f65b1c6c with the recorder added. Its loops spin. The third run is inval
 The typical fill is four to seven times the limit, and the p99 over ten times. The machines were busy, not waiting: the slow fills
 queued behind other work on a loop that had no idle time. Steal decided only the slowest fills of run 3, where 40% of their time was
 the host's. The rings of entries had wrapped, so the first 8 to 14 s of each run have causes but few stages.
+
+## The stalls
+
+**A kernel thread on a loop's CPU: 25 to 101 ms.** In five of six runs, one loop had long stalls in its run queue, about 1.04 s apart, and
+no other loop had them. Most fell into the first four seconds. This VM's kernel runs a memory monitor, `kdamond`, which on the development
+machine woke about once a second, always on the same CPU, and ran for up to 11 ms. A pinned loop cannot move away, and with equal weights gets half of its CPU. A loop
+that is 94% busy then falls behind for the whole time.
+
+**The end of the warm-up: 0.9 to 3.2 s.** In a run with 6 cores of steal, all nine nodes reached `max_warm_up_seconds` and reported ready. Their throwaway
+clusters went on, now confined to the four shared CPUs, and stopped up to 42 s later. The two nodes whose warm-up ended 1.6 and 5.9 s after the open had
+their gateways `blocked` for 1.6 and 3.2 s, from 0.9 and 1.0 s. The recorder does not name the lock. The warm-up now stops trading at two thirds of its limit.
+The stall of 1.1 s in release 0.6.0 had this size and no fault either, but its logs are gone, so it may have had another cause.

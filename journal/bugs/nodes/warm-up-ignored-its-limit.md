@@ -13,7 +13,8 @@ in the background. Interrupting it was rejected, because an interrupt during its
 
 **Test.** `WarmUpTest.stalledWarmUpEndsAtItsLimit`.
 
-**Cost.** A node that reaches the limit takes its first orders beside the end of the warm-up.
+**Cost.** A node that reaches the limit takes its first orders beside the end of the warm-up. That
+[blocked gateways for seconds](../../measurements/where-the-time-goes.md#the-stalls), so trading now ends at two thirds of the limit.
 
 ## Huge pages
 

@@ -176,7 +176,7 @@ final class ConfigurationReader {
                 section.getBoolean("log_io_uring", true),
                 Duration.ofHours(section.getInt("history_retention_hours", 0, 0, 876_000)),
                 section.getBoolean("compress_history", false),
-                Duration.ofSeconds(section.getInt("max_warm_up_seconds", canWarmUp ? 60 : 0, 0, 600)),
+                Duration.ofSeconds(section.getInt("max_warm_up_seconds", canWarmUp ? 90 : 0, 0, 600)),
                 section.getStrings("jvm_options"));
     }
 

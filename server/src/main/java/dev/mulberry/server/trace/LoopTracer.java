@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("EnumOrdinal")
 public final class LoopTracer implements AutoCloseable {
-    private static final long SAMPLE_INTERVAL_NANOS = 1_000_000;
+    private static final long SAMPLE_INTERVAL_NANOS = 2_000_000;
 
     /** A shorter wait found its input ready, and made no context switch. */
     private static final long MIN_SLEEP_NANOS = 8_000;

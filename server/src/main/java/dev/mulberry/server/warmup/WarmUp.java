@@ -49,6 +49,12 @@ public final class WarmUp {
     /** In virtual time. Long enough for the table of closed postings to reuse a page. */
     private static final int ENGINE_WARM_UP_SECONDS = 65;
 
+    /**
+     * The rest of the limit is for stopping the throwaway nodes and returning their memory. On a ready node, that has blocked the
+     * loops for seconds; see journal/measurements/where-the-time-goes.md.
+     */
+    private static final int TRADING_TIME_PERCENT = 67;
+
     private static final Duration COMPILER_POLL_INTERVAL = Duration.ofMillis(50);
 
     /** Direct buffers are freed by another thread after the collection. */
@@ -88,7 +94,7 @@ public final class WarmUp {
     private static void runStages(
             NodeResources resources, int siteCount, Path scratchDirectory, TimeSource timeSource) {
         long startNanos = System.nanoTime();
-        long deadlineNanos = startNanos + resources.maxWarmUpTime().toNanos();
+        long deadlineNanos = startNanos + resources.maxWarmUpTime().toNanos() / 100 * TRADING_TIME_PERCENT;
         try {
             ClassPreloader.loadClasses();
             LibraryWarmUp.runRareBranches();
