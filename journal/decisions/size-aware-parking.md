@@ -14,6 +14,21 @@ quarter makes them local, but then only a quarter of a cut-off site's quota can 
 
 `RebalancingBenchmark cut`, seed 2, with [whole fills](whole-fills.md) in both. The cut isolates site c from halfway.
 
+| Workload | Policy | Local fills % | Refused % | Transfers per 1,000 orders | Cut: reclaimed % | Cut: refused % |
+|---|---|---|---|---|---|---|
+| `lists`, 2,000/s, 60 s | Fixed | 23.1 | 0.00 | 1,171 | 72 | 13.2 |
+| | Size-aware | 44.2 | 0.00 | 3,050 | 24 | 10.1 |
+| `blocks`, 2,000/s, 60 s | Fixed | 16.7 | 1.23 | 994 | 21 | 20.3 |
+| | Size-aware | 29.4 | 1.20 | 2,249 | 25 | 17.6 |
+| `open`, 150,000/s, 10 s | Fixed | 98.86 | 0.07 | 17.3 | 68 | 1.44 |
+| | Size-aware | 98.90 | 0.07 | 19.2 | 68 | 1.43 |
+| `scarce`, 150,000/s, 10 s | Fixed | 98.30 | 0.22 | 19.7 | 68 | 4.44 |
+| | Size-aware | 98.34 | 0.22 | 21.7 | 68 | 4.43 |
+
+Size-aware parking is the default. It nearly doubles the local fills of block books, and changes little elsewhere. We expected it to lose in a cut, but it
+refuses less there, although it reclaims a third as much on `lists`: the isolated site cannot use its own reserve either. Fixed parking is better when the
+isolated site takes no orders, and it logs a quarter fewer events on `lists`.
+
 ## Books without a history
 
 Most block books have had no order when their first one comes. The shard therefore pools the first four orders of its books, by the number of digits of

@@ -20,6 +20,17 @@ each change of the book repeats it. A third site that sees the best posting sold
 | Requests that name postings | Three simultaneous orders all name the best one, and the losers need a second round trip |
 | Claims in every book | Not built. In a busy book the peers sell the claimed postings first, which is what the [discount](rebalancing.md) exists for |
 
+| `lists`, 2,000 orders/s, 60 s | Fills per order | Price, basis points | Local fills % | Queued order, p99 ms |
+|---|---|---|---|---|
+| Rules version 5 (seed 100) | 2.172 | 0.303 | 43.9 | 83 |
+| [Size-aware parking](size-aware-parking.md) alone (seed 100) | 1.831 | 0.258 | 70.0 | 83 |
+| Claims alone | 1.001 | 0.000 | 23.1 | 79 |
+| **Both** | 1.000 | 0.000 | 44.2 | 79 |
+
+**The engine's CPU on `open` rose by about 5%, which misses the aim of no growth.** `CommandLogBenchmark` replayed 6 s, with both builds sharing one CPU of an
+overloaded host. Over rounds 2 to 5, four such pairs gave +4.4%, +2.5%, +7.4% and +6.6%. Busy books already skipped the size statistics in those runs. Events grew
+by only 0.4%, and transfers from 11 to 19 per 1,000 orders. The cause has not been profiled. One allocation per served claim was removed afterwards, and not measured.
+
 ## Which orders wait although local shares cover them
 
 Waiting only when an order must was not enough: 900,000 in the example still got two fills and the worse price. Making every order wait is the bound
@@ -49,9 +60,11 @@ A quarter leaves too little margin above 98.5%.
 which reserve they need. Using a reserve takes a round trip from that moment, and one that a site has released to itself cannot be redirected. Keeping
 whole books at one site gave 95 ms, but left 1% reclaimable.
 
-**The goal of 1% refusals is missed, and is below what this measure can show.** We expected faults in gathering, and classified the books that fill less. In
-none that we read did an order fail that the venue could have filled. The central book takes simultaneous requests in the order of their generation, which
-no site can know.
+**The goal of 1% refusals is missed, and is below what this measure can show.** We expected faults in gathering, and classified the books that fill less. Nearly
+all begin with another winner among simultaneous orders, or another time priority between two postings.
+The central book takes simultaneous requests in the order of their generation, which
+no site can know. Against itself, it refuses 0.75% when simultaneous orders are shuffled, and 1.27% when the simultaneous postings of
+different sites are too. On seed 2 that is 0.70% and 1.08%, and we score 1.20%.
 
 ## The minimum fill quantity
 

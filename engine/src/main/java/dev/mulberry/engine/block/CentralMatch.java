@@ -22,6 +22,9 @@ final class CentralMatch {
     /** The postings that the claims of one match may examine together. */
     private static final int MAX_VISITED_POSTINGS = 1024;
 
+    /** Clearing {@link #holdingOffsets} takes time in proportion to its capacity, and shrinking it allocates. */
+    private static final int MAX_RETAINED_CAPACITY = 32;
+
     private static final int ABSENT = -1;
 
     private final ShardState state;
@@ -63,8 +66,8 @@ final class CentralMatch {
         truncated = false;
         bestTakenRank = Long.MAX_VALUE;
         remainingHoldings.clear();
-        if (!holdingOffsets.isEmpty()) {
-            holdingOffsets.clear();
+        holdingOffsets.clear();
+        if (holdingOffsets.capacity() > MAX_RETAINED_CAPACITY) {
             holdingOffsets.compact();
         }
     }

@@ -123,6 +123,10 @@ public final class ReserveAllocator {
     }
 
     public void onOrder(int book, int site, long quantity) {
+        // Most orders are for busy books, whose shares do not depend on the size of their orders.
+        if (forecast.isBusy(book) && state.controls().getRulesVersion() >= OrderSizes.FIRST_RULES_VERSION) {
+            return;
+        }
         boolean hasBlockAssumptionChanged = blockDetector.recordOrder(book, quantity);
         if (orderSizes.recordOrder(book, site, quantity) || hasBlockAssumptionChanged) {
             blockScan.restart();
