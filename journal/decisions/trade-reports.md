@@ -52,3 +52,15 @@ A viewer with a firm is refused: an operator would expect it to see only that fi
 ## Checks
 
 `ReportWorkload` reads as an operator, a viewer, a dealer or a trader in every seed. Its first run failed 18 seeds for a wrong reason: the operator cancelled the postings of the final verification.
+
+## Speed
+
+[Performance](../../docs/performance.md#reports-and-python) has the table. Lists, and a period without trades, did not grow with ten times the data. The largest gap was between reading 1.1 million
+trades (4.8 s) and exporting them as JSON (15.8 s, of which 3.5 s start the JVM).
+
+| Attempt | Result |
+|---|---|
+| Format batches on three threads | 16.8 and 36.5 s before, 16.5 and 40.7 s after, alternately on four saturated CPUs. No gain could be shown, so it was dropped. It may pay on an idle host |
+| A streaming generator instead of a map per JSON row | Thread CPU for 1,048,576 rows without a cluster, alternately: 4.68, 4.66 and 4.84 s before, and 3.59, 4.27 and 4.57 s after, with equal output. Kept |
+
+Two benchmark runs hung, and looked like lost fills. Both waited for a dealer's fills while an earlier run's postings had priority.

@@ -64,7 +64,7 @@ final class ReadBenchmark {
         instruments = operator.listInstruments().join();
     }
 
-    /** Takes the cluster file, and distinct multiples of the usual size. {@code -DkeepPostings=true} leaves them for timing the commands. */
+    /** Takes the cluster file, and distinct multiples of the usual size. {@code -DkeepPostings=true} leaves the postings for timing the commands, and allows only one size on a new cluster. */
     public static void main(String[] arguments) throws IOException {
         ClusterConfiguration cluster = ClusterConfiguration.read(Path.of(arguments[0]));
         try (MulberryClient client = MulberryClient.create(cluster.getAuthorityCertificateFile())) {
