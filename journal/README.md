@@ -71,10 +71,10 @@ describes its own time. The [manual](../README.md#documentation) describes today
 | [How are trades and open orders reported?](decisions/trade-reports.md) | The client merges pages of each origin log; a firm never changes | Yes |
 | [How does Python connect?](decisions/python-client.md) | Through the Java library in a child process | Yes |
 | **The order path** | | |
-| [When does a loop send and propose?](decisions/pacing.md) | At paced intervals, in a pipeline of stages | Yes |
-| [How are the threads of a node scheduled?](decisions/loop-scheduling.md) | No loop spins, and a busy gateway loop coalesces its input | Yes |
+| [When does a loop send and propose?](decisions/pacing.md) | At paced intervals, in a pipeline of stages | Yes, with [other intervals](decisions/loop-scheduling.md) |
+| [How are the threads of a node scheduled?](decisions/loop-scheduling.md) | No loop spins, followers use the loops' idle time, and intervals follow the round trip | Yes |
 | [What does a shard loop do first?](decisions/apply-scheduling.md) | Raft, then the entries that clients await | Yes |
-| [When do followers apply?](decisions/deferred-apply.md) | In rounds | Yes |
+| [When do followers apply?](decisions/deferred-apply.md) | In rounds | No: [on the apply thread](decisions/loop-scheduling.md) |
 | [Who owns the sockets?](decisions/peer-transport.md) | The loops, with TLS in per-thread buffers | Yes |
 | [How long may a TLS key be used?](decisions/tls-key-limit.md) | A stream closes after 256 GiB | Yes |
 | [How does a gateway talk to a shard?](decisions/gateway-feed.md) | Through one ordered subscription, with no retransmission | Yes |

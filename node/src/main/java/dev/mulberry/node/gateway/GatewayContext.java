@@ -46,7 +46,6 @@ final class GatewayContext {
     private final BackgroundScheduler backgroundScheduler;
     private final CommandPool commandPool;
     private final Set<Session> subscribedSessions = new LinkedHashSet<>();
-    private static final long BATCH_INTERVAL_NANOS = 250_000;
     private static final int BATCHES_PER_ROUND_TRIP = 8;
 
     private final Pacer pacer;
@@ -66,7 +65,7 @@ final class GatewayContext {
     GatewayContext(NodeContext node, LoopContext loop) {
         fillTimer = new FillTimer(loop);
         this.node = node;
-        this.pacer = new Pacer(BATCH_INTERVAL_NANOS, BATCHES_PER_ROUND_TRIP, node::getSiteNodeCount);
+        this.pacer = new Pacer(BATCHES_PER_ROUND_TRIP, node::getSiteNodeCount);
         this.loop = loop;
         router = new LeaderRouter(node, loop);
         backgroundScheduler = new BackgroundScheduler(loop.getTimeSource());

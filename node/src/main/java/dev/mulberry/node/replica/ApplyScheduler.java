@@ -18,7 +18,11 @@ final class ApplyScheduler {
     /** After this long, the loop sends the answers so far and serves the other nodes' commits. See journal/measurements/tail-latency.md. */
     private static final long AWAITED_SLICE_NANOS = 300_000;
 
-    private static final int AWAITED_STEP_BYTES = 32 * 1024;
+    private static final int AWAITED_STEP_BYTES = 8 * 1024;
+
+    /** A hot shard thus delays the others by one step, and still gets most of a saturated loop. */
+    private static final int MAX_STEPS_PER_PASS = 4;
+
     private static final int DEFERRED_STEP_BYTES = 1024;
 
     /** A step is charged at least this, which also ends a slice in the simulator, where it takes no time. */
@@ -27,8 +31,8 @@ final class ApplyScheduler {
     private static final long MIN_DEFERRED_SLICE_NANOS = 50_000;
     private static final long MAX_DEFERRED_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
-    /** With this backlog, deferred entries get as much time as the rest of the loop. */
-    private static final long EQUAL_SHARE_BACKLOG_BYTES = 1 << 20;
+    /** With this backlog, deferred entries get as much time as the rest of the loop. Their share falls with its square. */
+    private static final long EQUAL_SHARE_BACKLOG_BYTES = 3 << 20;
 
     /** A whole batch, so that the loop takes the followers' batches from the apply thread one at a time. */
     private static final int STEPS_PER_TURN = BackgroundApplier.MAX_BATCH_BYTES / DEFERRED_STEP_BYTES;
@@ -46,7 +50,9 @@ final class ApplyScheduler {
     private final LongSupplier nanoClock;
     private final BitSet awaitedIndexes = new BitSet();
     private final BitSet passIndexes = new BitSet();
+    private final BitSet continuedIndexes = new BitSet();
     private final BitSet deferredIndexes = new BitSet();
+    private int passStepNumber;
     private int turnIndex;
     private int turnStepCount;
 
@@ -69,6 +75,7 @@ final class ApplyScheduler {
     boolean applyAwaitedEntries() {
         if (!hasUnfinishedPass()) {
             passIndexes.or(awaitedIndexes);
+            passStepNumber = 1;
         }
         if (passIndexes.isEmpty()) {
             return false;
@@ -78,6 +85,11 @@ final class ApplyScheduler {
             int index = passIndexes.nextSetBit(0);
             passIndexes.clear(index);
             applyEntries(index, AWAITED_STEP_BYTES);
+            continuedIndexes.set(index, awaitedIndexes.get(index) && passStepNumber < MAX_STEPS_PER_PASS);
+            if (passIndexes.isEmpty()) {
+                passIndexes.or(continuedIndexes);
+                passStepNumber++;
+            }
         } while (hasUnfinishedPass() && nanoClock.getAsLong() < endNanos);
         return true;
     }
@@ -115,8 +127,9 @@ final class ApplyScheduler {
         for (int index = deferredIndexes.nextSetBit(0); index >= 0; index = deferredIndexes.nextSetBit(index + 1)) {
             backlogBytes += (double) replicas.get(index).getUnappliedBytes();
         }
+        double backlog = backlogBytes / EQUAL_SHARE_BACKLOG_BYTES;
         return Math.clamp(
-                (long) ((double) otherWorkNanos * backlogBytes / EQUAL_SHARE_BACKLOG_BYTES),
+                (long) ((double) otherWorkNanos * backlog * backlog),
                 MIN_DEFERRED_SLICE_NANOS,
                 MAX_DEFERRED_SLICE_NANOS);
     }

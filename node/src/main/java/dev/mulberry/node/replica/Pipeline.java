@@ -17,8 +17,7 @@ import java.util.concurrent.TimeUnit;
 final class Pipeline {
     private static final int MAX_REPLICA_COUNT = Topology.MAX_SHARD_COUNT;
 
-    private static final long PROPOSAL_INTERVAL_NANOS = 500_000;
-    private static final int PROPOSALS_PER_COMMIT_WAIT = 3;
+    private static final int PROPOSALS_PER_COMMIT_WAIT = 4;
 
     /** Confirmations and the results of imports wait this long at most to share the writes of the next answers. */
     private static final long MAX_PUBLISH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -42,7 +41,7 @@ final class Pipeline {
     private long stageStartNanos;
 
     Pipeline(List<Replica> replicas, NodeContext node, LoopContext loop) {
-        pacer = new Pacer(PROPOSAL_INTERVAL_NANOS, PROPOSALS_PER_COMMIT_WAIT, node::getSiteNodeCount);
+        pacer = new Pacer(PROPOSALS_PER_COMMIT_WAIT, node::getSiteNodeCount);
         this.replicas = replicas;
         this.loop = loop;
         applyScheduler = new ApplyScheduler(replicas, this::onEntriesApplied, this::getNowNanos);
@@ -69,7 +68,7 @@ final class Pipeline {
         }
         if (nowNanos >= publishDeadlineNanos) {
             publishResults();
-            earliestPublishNanos = nowNanos + pacer.getExtraIntervalNanos();
+            earliestPublishNanos = nowNanos + pacer.getCongestionIntervalNanos();
             loop.getTransport().flush();
         }
         endStage(Stage.ANSWER);

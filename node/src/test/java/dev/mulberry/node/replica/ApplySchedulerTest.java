@@ -13,6 +13,7 @@ class ApplySchedulerTest {
     private final List<Integer> polledIndexes = new ArrayList<>();
     private final ApplyScheduler scheduler = new ApplyScheduler(replicas, this::pollReplica, () -> this.clockNanos);
     private long clockNanos;
+    private boolean reschedulesAsAwaited;
 
     @Test
     void awaitedEntriesOvertakeABurstOfImports() {
@@ -60,6 +61,20 @@ class ApplySchedulerTest {
     }
 
     @Test
+    void aHotShardContinuesItsPassAfterTheOthersForFourSteps() {
+        FakeReplica hot = addReplica(100_000, /* awaited= */ true);
+        addReplica(100, /* awaited= */ true);
+        reschedulesAsAwaited = true;
+
+        do {
+            runIteration();
+        } while (scheduler.hasUnfinishedPass());
+
+        assertThat(polledIndexes).containsExactly(0, 1, 0, 0, 0);
+        assertThat(hot.unappliedBytes).isEqualTo(100_000 - 32 * 1024);
+    }
+
+    @Test
     void theBacklogStaysBoundedWhenOtherWorkMakesIterationsLong() {
         FakeReplica deferred = addReplica(0, /* awaited= */ false);
 
@@ -70,7 +85,7 @@ class ApplySchedulerTest {
             runIteration();
         }
 
-        assertThat(deferred.unappliedBytes).isLessThan(3 << 20);
+        assertThat(deferred.unappliedBytes).isLessThan(5 << 20);
     }
 
     private void runIteration() {
@@ -88,7 +103,7 @@ class ApplySchedulerTest {
         polledIndexes.add(index);
         clockNanos += STEP_NANOS;
         if (replicas.get(index).unappliedBytes > 0) {
-            scheduler.scheduleReplica(index, /* awaited= */ false);
+            scheduler.scheduleReplica(index, reschedulesAsAwaited);
         }
     }
 

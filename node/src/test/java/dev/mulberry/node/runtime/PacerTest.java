@@ -7,32 +7,36 @@ import org.junit.jupiter.api.Test;
 
 class PacerTest {
     private int nodeCount = 3;
-    private final Pacer pacer = new Pacer(500_000, 4, () -> nodeCount);
+    private final Pacer pacer = new Pacer(4, () -> nodeCount);
 
     @Test
     void delaysOnlyABatchThatFollowsAnother() {
         assertThat(pacer.getNextBatchNanos()).isZero();
         pacer.recordBatch(7_000_000);
-        assertThat(pacer.getNextBatchNanos()).isEqualTo(7_500_000);
+        assertThat(pacer.getNextBatchNanos()).isEqualTo(7_050_000);
     }
 
     @Test
-    void intervalIsProportionalToThePeerCountUpToItsLimit() {
+    void onAFastNetworkSixteenNodesHaveTheIntervalOfThree() {
+        assertThat(measureInterval(1_000_000)).isBetween(249_000L, 250_000L);
+
+        nodeCount = 16;
+        assertThat(measureInterval(1_000_000)).isBetween(249_000L, 250_000L);
+        assertThat(pacer.getCongestionIntervalNanos()).isZero();
+    }
+
+    @Test
+    void onACongestedNetworkTheIntervalIsProportionalToThePeerCountUpToItsLimit() {
         nodeCount = 9;
-        assertThat(measureInterval(1_000_000)).isEqualTo(2_000_000);
-        assertThat(pacer.getExtraIntervalNanos()).isEqualTo(1_500_000);
-        assertThat(measureInterval(8_000_000)).isBetween(7_990_000L, 8_000_000L);
+        assertThat(measureInterval(10_000_000)).isBetween(9_990_000L, 10_000_000L);
+        assertThat(pacer.getCongestionIntervalNanos()).isEqualTo(pacer.getNextBatchNanos());
 
         nodeCount = 255;
-        assertThat(measureInterval(8_000_000)).isEqualTo(30_000_000);
+        assertThat(measureInterval(10_000_000)).isEqualTo(30_000_000);
     }
 
     @Test
     void onlyASlowRoundTripCausesNetworkPressure() {
-        measureInterval(2_000_000);
-        assertThat(pacer.getExtraIntervalNanos()).isZero();
-
-        nodeCount = 12;
         measureInterval(4_000_000);
         assertThat(pacer.getNetworkPressure()).isZero();
 
@@ -46,7 +50,7 @@ class PacerTest {
     void intervalFollowsTheLeastRoundTripWithinItsBounds() {
         assertThat(measureInterval(8_000_000, 900_000_000)).isBetween(1_990_000L, 2_000_000L);
         assertThat(measureInterval(900_000_000)).isBetween(3_990_000L, 4_000_000L);
-        assertThat(measureInterval(1_000_000)).isEqualTo(500_000);
+        assertThat(measureInterval(100_000)).isEqualTo(50_000);
     }
 
     private long measureInterval(long... roundTripsNanos) {

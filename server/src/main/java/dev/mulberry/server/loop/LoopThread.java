@@ -405,18 +405,17 @@ public final class LoopThread implements LoopContext, Transport {
         busySinceNanos = 0;
         timings.recordIteration(nowNanos - startNanos);
         tracer.recordIteration(waitNanos, startNanos, nowNanos);
-        if (!inbox.isEmpty()) {
-            return NO_WAIT;
-        }
-        if (coalescer != null) {
-            long sleepEndNanos = Math.min(deadlineNanos, coalescer.computeSleepEndNanos(waitStartNanos, startNanos));
-            if (sleepEndNanos > nowNanos) {
-                long sleepNanos = sleepEndNanos - nowNanos;
+        // The sleep is short, and every timer that ended it early would cost another wake-up.
+        if (coalescer != null && deadlineNanos > nowNanos) {
+            long sleepNanos = coalescer.computeSleepEndNanos(waitStartNanos, startNanos, nowNanos) - nowNanos;
+            if (sleepNanos > 0) {
                 LockSupport.parkNanos(sleepNanos);
                 nowNanos = timeSource.getMonotonicNanos();
                 tracer.recordIteration(sleepNanos, nowNanos, nowNanos);
             }
         }
-        return deadlineNanos <= nowNanos ? NO_WAIT : Math.min(deadlineNanos - nowNanos, MAX_WAIT_NANOS);
+        return deadlineNanos <= nowNanos || !inbox.isEmpty()
+                ? NO_WAIT
+                : Math.min(deadlineNanos - nowNanos, MAX_WAIT_NANOS);
     }
 }

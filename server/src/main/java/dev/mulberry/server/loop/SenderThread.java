@@ -8,8 +8,8 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Takes over a gateway loop's writes to its clients while the loop has a backlog of input. Otherwise it sleeps. */
 public final class SenderThread {
-    /** With fewer reads in an iteration, the writes cost less than waking this thread. */
-    private static final int MIN_READ_COUNT = 16;
+    /** More than arrive within an interval of the {@link InputCoalescer} at a loop that keeps up by itself. */
+    private static final int MIN_READ_COUNT = 24;
 
     /** If this thread lacks a CPU, the loop makes its own writes. */
     private static final int MAX_UNFINISHED_SEND_COUNT = 96;

@@ -3,6 +3,7 @@ package dev.mulberry.server.loop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.node.runtime.ApplyExecutor;
+import dev.mulberry.server.os.CpuAffinity;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +14,8 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 @Timeout(60)
 class ApplyThreadTest {
@@ -74,6 +77,30 @@ class ApplyThreadTest {
         runAllCompletions();
         assertThat(stepCount).hasValue(0);
         assertThat(completedNames).containsExactly("blocked");
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aStepThatDelaysTheLoopRunsOnTheLoopsCpu() {
+        List<Integer> nodeCpus = CpuAffinity.getCurrentCpus();
+        submitJob("first", () -> false);
+        runAllCompletions();
+        thread.useIdleTime(nodeCpus.getLast(), nodeCpus);
+        CompletableFuture<Boolean> stepStarted = new CompletableFuture<>();
+        ApplyExecutor.Submission preempted = submitJob("preempted", () -> {
+            stepStarted.complete(true);
+            while (!CpuAffinity.getCurrentCpus().equals(List.of(nodeCpus.getLast()))) {
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+            }
+            return true;
+        });
+        stepStarted.join();
+
+        assertThat(preempted.revokeJob()).isTrue();
+
+        CompletableFuture<List<Integer>> laterCpus = new CompletableFuture<>();
+        submitJob("later", () -> !laterCpus.complete(CpuAffinity.getCurrentCpus()));
+        assertThat(laterCpus.join()).isEqualTo(nodeCpus);
     }
 
     @Test

@@ -9,6 +9,7 @@ class InputCoalescerTest {
     private static final long LONG_WAIT_NANOS = 1_000_000;
 
     private final InputCoalescer coalescer = new InputCoalescer();
+    private long workNanos;
 
     @Test
     void aShortBurstIsNotDelayed() {
@@ -17,21 +18,35 @@ class InputCoalescerTest {
 
     @Test
     void frequentInputIsReadOncePerInterval() {
-        assertThat(runIterations(200, SHORT_WAIT_NANOS)).isEqualTo(InputCoalescer.INTERVAL_NANOS);
+        assertThat(runIterations(200, SHORT_WAIT_NANOS)).isEqualTo(InputCoalescer.MIN_INTERVAL_NANOS);
     }
 
     @Test
     void onePauseKeepsTheIntervalAndRepeatedPausesEndIt() {
         runIterations(200, SHORT_WAIT_NANOS);
-        assertThat(runIterations(1, LONG_WAIT_NANOS)).isEqualTo(InputCoalescer.INTERVAL_NANOS);
+        assertThat(runIterations(1, LONG_WAIT_NANOS)).isEqualTo(InputCoalescer.MIN_INTERVAL_NANOS);
         assertThat(runIterations(3, LONG_WAIT_NANOS)).isZero();
+    }
+
+    @Test
+    void theIntervalIsTwiceTheWorkUpToItsLimit() {
+        workNanos = 120_000;
+        assertThat(runIterations(500, SHORT_WAIT_NANOS)).isBetween(239_000L, 240_000L);
+        workNanos = 300_000;
+        assertThat(runIterations(500, SHORT_WAIT_NANOS)).isEqualTo(InputCoalescer.MAX_INTERVAL_NANOS);
+    }
+
+    @Test
+    void aSleepThatCostsMoreThanItsLengthIsSkipped() {
+        workNanos = InputCoalescer.MAX_INTERVAL_NANOS - 10_000;
+        assertThat(runIterations(500, SHORT_WAIT_NANOS)).isEqualTo(workNanos);
     }
 
     /** Returns the time from the last iteration's input to the end of its sleep. */
     private long runIterations(int iterationCount, long waitNanos) {
         long sleepEndNanos = 0;
         for (int iteration = 0; iteration < iterationCount; iteration++) {
-            sleepEndNanos = coalescer.computeSleepEndNanos(-waitNanos, 0);
+            sleepEndNanos = coalescer.computeSleepEndNanos(-waitNanos, 0, workNanos);
         }
         return sleepEndNanos;
     }

@@ -91,6 +91,10 @@ final class NodeProcess implements NodeRuntime {
         return cluster.createObservers(shard);
     }
 
+    boolean areApplyThreadsStarved() {
+        return host.areApplyThreadsStarved();
+    }
+
     double getBusyShare() {
         return host.getBusyShare();
     }

@@ -44,7 +44,8 @@ final class SimulatedApplyExecutor implements ApplyExecutor {
 
     private void runTimeSlice() {
         jobs.removeIf(job -> job.isRevoked);
-        int stepCount = 1 + scheduler.getRandom().nextInt(MAX_STEPS_PER_TIME_SLICE);
+        int stepCount =
+                process.areApplyThreadsStarved() ? 0 : 1 + scheduler.getRandom().nextInt(MAX_STEPS_PER_TIME_SLICE);
         for (int step = 0; step < stepCount && !jobs.isEmpty(); step++) {
             if (!jobs.element().runStep()) {
                 completionQueue.accept(jobs.remove()::reportCompletion);

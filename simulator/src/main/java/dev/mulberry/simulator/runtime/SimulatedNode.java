@@ -56,6 +56,7 @@ public final class SimulatedNode {
     private long diskLatencyNanos = NORMAL_DISK_LATENCY.toNanos();
     private boolean isDiskHung;
     private boolean isArchiveHung;
+    private boolean areApplyThreadsStarved;
     private double busyShare;
     private @Nullable NodeProcess process;
 
@@ -309,6 +310,12 @@ public final class SimulatedNode {
         return () -> isArchiveHung = false;
     }
 
+    /** Denies the apply threads all CPU time. */
+    public Fault starveApplyThreads() {
+        areApplyThreadsStarved = true;
+        return () -> areApplyThreadsStarved = false;
+    }
+
     /** Sets the share of time for which the node measures its busiest loop to be busy. Its steps take no longer. */
     public void setBusyShare(double share) {
         busyShare = share;
@@ -331,6 +338,7 @@ public final class SimulatedNode {
         setPaused(false);
         setDiskHung(false);
         isArchiveHung = false;
+        areApplyThreadsStarved = false;
         setDiskLatency(NORMAL_DISK_LATENCY);
         disk.setFailNextSync(false);
         disk.failAfterChanges(Long.MAX_VALUE);
@@ -358,6 +366,10 @@ public final class SimulatedNode {
 
     long getDiskLatencyNanos() {
         return diskLatencyNanos;
+    }
+
+    boolean areApplyThreadsStarved() {
+        return areApplyThreadsStarved;
     }
 
     double getBusyShare() {

@@ -31,7 +31,7 @@ final class LocalClusterFile {
     private static final int MIN_PORT = 21_000;
     private static final int MAX_PORT = 32_000;
 
-    /** More spinning loops make smaller batches and slow each other down; see journal/measurements/one-site-throughput.md. */
+    /** More loops make smaller batches and slow each other down; see journal/measurements/one-site-throughput.md. */
     private static final int MAX_CORES_PER_NODE = 5;
 
     /** The records are deleted with the cluster's directory, but are no part of a data directory. */
