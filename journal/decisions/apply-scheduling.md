@@ -1,5 +1,7 @@
 # Raft first, then a budget of entries
 
+Since 0.7.0 the budget is a time slice, and covers followers only if their thread is starved; see [loop-scheduling.md](loop-scheduling.md).
+
 ## Problem
 
 End-to-end latency on this host varies severalfold between minutes, so earlier comparisons between runs showed nothing. This time a

@@ -1,5 +1,7 @@
 # Followers apply in rounds
 
+Since 0.7.0 followers apply on their own thread; see [loop-scheduling.md](loop-scheduling.md).
+
 ## Problem
 
 With nine nodes on one host, a shard loop was 94% busy at 50,000 orders/s, a third of the peak. A profile put 66% of the

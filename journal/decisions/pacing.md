@@ -1,5 +1,7 @@
 # The order path: a pipeline, pacing and idle time
 
+Since 0.7.0 no loop spins, and no interval is fixed; see [loop-scheduling.md](loop-scheduling.md).
+
 ## Problem
 
 Release 0.4.0 missed the 5 ms at 150,000 orders/s, and needed hand-assigned CPUs to come near it. Nothing showed where a run's time

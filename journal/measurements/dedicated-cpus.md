@@ -1,6 +1,7 @@
 # Loops spin on CPUs of their own
 
 Since 0.5.0 a node assigns its CPUs by itself, and spins only while it is busy; see [pacing.md](../decisions/pacing.md).
+Since 0.7.0 it [never spins](../decisions/loop-scheduling.md).
 
 ## Problem
 
