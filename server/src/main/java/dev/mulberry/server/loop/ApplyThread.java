@@ -106,8 +106,8 @@ final class ApplyThread implements ApplyExecutor {
     }
 
     private void runJobs() {
-        threadId = Posix.getCurrentThreadId();
         try {
+            threadId = Posix.getCurrentThreadId();
             while (running) {
                 runNextJob();
             }

@@ -53,8 +53,12 @@ public final class Posix {
     }
 
     /** Returns the kernel's id of the current thread on Linux, and 0 elsewhere. */
-    public static int getCurrentThreadId() {
-        return isLinux() ? callFunction("gettid", FunctionDescriptor.of(JAVA_INT)) : 0;
+    public static int getCurrentThreadId() throws IOException {
+        // The C library has gettid only from version 2.30.
+        return isLinux()
+                ? Integer.parseInt(
+                        Path.of("/proc/thread-self").toRealPath().toFile().getName())
+                : 0;
     }
 
     /** Makes a thread run only on a CPU that is otherwise idle, and returns whether Linux accepted that. It cannot be undone. */
