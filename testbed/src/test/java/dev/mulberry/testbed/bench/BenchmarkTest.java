@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.mulberry.server.trace.EventKind;
 import dev.mulberry.testbed.cluster.Fault;
 import dev.mulberry.testbed.cluster.LocalClusterOptions;
 import dev.mulberry.testbed.record.RecordFiles;
 import dev.mulberry.testbed.record.RunRecord;
 import dev.mulberry.testbed.record.Schedule;
+import dev.mulberry.testbed.record.Trace;
 import dev.mulberry.testbed.report.RunReport;
 import dev.mulberry.testbed.schedule.FaultSchedule;
 import dev.mulberry.testbed.schedule.FaultSchedule.TimedFault;
@@ -21,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,6 +55,28 @@ class BenchmarkTest {
     }
 
     @Test
+    void tracesAPausedNodeAndAttributesEverySlowFill() throws IOException, InterruptedException {
+        runBenchmark(new FaultSchedule(List.of(
+                new TimedFault(200, new Fault(Fault.Kind.PAUSE, "b1")),
+                new TimedFault(1_700, new Fault(Fault.Kind.RESUME, "b1")))));
+
+        try (RunRecord record = RecordFiles.readRecord(List.of(outputDirectory))) {
+            Trace trace = Objects.requireNonNull(
+                    record.generators().getFirst().observations().trace());
+            assertThat(trace.events())
+                    .anyMatch(event -> event.thread().equals("b1/shard-0")
+                            && event.kind() == EventKind.STALL
+                            && event.durationUs() - event.cpuUs() > 400_000);
+        }
+        JsonNode slowFills = new ObjectMapper()
+                .readTree(outputDirectory.resolve("report.json").toFile())
+                .get("slow_fills");
+        assertThat(slowFills.at("/over_5_ms/count").asInt()).isPositive();
+        assertThat(Files.readAllLines(outputDirectory.resolve("slow-fills.csv")))
+                .hasSize(1 + slowFills.at("/over_5_ms/count").asInt());
+    }
+
+    @Test
     void neverOverwritesAClusterThatItDidNotCreate() throws IOException {
         Path data = Files.createDirectories(outputDirectory.resolve("cluster/data"));
         assertThatIllegalArgumentException()
@@ -61,6 +86,10 @@ class BenchmarkTest {
     }
 
     private RunReport runBenchmark() throws IOException, InterruptedException {
+        return runBenchmark(PARTITION);
+    }
+
+    private RunReport runBenchmark(FaultSchedule faults) throws IOException, InterruptedException {
         Workload workload =
                 new Workload(WorkloadKind.QUOTES, 100, Duration.ofSeconds(2), 1, Population.create(3, 24, 20));
         LocalClusterOptions cluster = LocalClusterOptions.builder(outputDirectory.resolve("cluster"))
@@ -76,6 +105,6 @@ class BenchmarkTest {
                         /* keepRecord= */ true,
                         /* warmUp= */ false,
                         _ -> {})
-                .runOnNewCluster(cluster, PARTITION);
+                .runOnNewCluster(cluster, faults);
     }
 }
