@@ -286,6 +286,7 @@ final class RandomVenueRun {
             }
             case 15 -> {
                 site.commit(site.commands.writeHalt(0, random.nextInt(-1, INSTRUMENT_COUNT), random.nextInt(8) == 0));
+                site.commit(site.commands.writePreOpen(0, lastRequestId % 8 == 0));
                 site.commit(site.commands.writeClose((int) (lastRequestId / 150), (int) (lastRequestId / 300)));
                 // Sites that take this step within 100 requests of each other are given the same change.
                 long period = lastRequestId / 100;
@@ -335,6 +336,7 @@ final class RandomVenueRun {
                     .forEach(peer -> venue.setDelay(site.site, peer, TestVenue.ONE_WAY_MILLIS));
             IntStream.range(-1, INSTRUMENT_COUNT)
                     .forEach(instrumentId -> site.commit(site.commands.writeHalt(0, instrumentId, false)));
+            site.commit(site.commands.writePreOpen(0, false));
         }
     }
 

@@ -41,11 +41,12 @@ class RandomVenueTest {
             }
         }
         if (SEED_COUNT >= 200) {
-            // A proxy vote takes the loss of two sites, which the simulator covers. Only older rules log
-            // MASS_CANCEL_ACCEPTED and MASS_CANCELLED.
+            // A proxy vote takes the loss of two sites, and a restore that of three. The simulator covers both.
+            // Only older rules log MASS_CANCEL_ACCEPTED and MASS_CANCELLED.
             assertThat(reachedTypes)
                     .isEqualTo(EnumSet.complementOf(EnumSet.of(
                             EventType.PROXY_JOIN_VOTE,
+                            EventType.VENUE_RESTORED,
                             EventType.MASS_CANCEL_ACCEPTED,
                             EventType.MASS_CANCELLED,
                             EventType.FRONTIER_MARKER,
