@@ -22,9 +22,6 @@ final class CentralMatch {
     /** The postings that the claims of one match may examine together. */
     private static final int MAX_VISITED_POSTINGS = 1024;
 
-    /** Clearing {@link #holdingOffsets} takes time in proportion to its capacity, and shrinking it allocates. */
-    private static final int MAX_RETAINED_CAPACITY = 32;
-
     private static final int ABSENT = -1;
 
     private final ShardState state;
@@ -36,6 +33,9 @@ final class CentralMatch {
 
     /** For each posting that a claim has taken from, the offset in {@link #remainingHoldings} of what each site has left. */
     private final Int2IntHashMap holdingOffsets = new Int2IntHashMap(ABSENT);
+
+    /** The keys of {@link #holdingOffsets}, whose own {@code clear} takes time in proportion to its capacity. */
+    private final IntArrayList takenPostings = new IntArrayList();
 
     private final LongArrayList remainingHoldings = new LongArrayList();
     private final long[] holdings = new long[MAX_SITE_COUNT];
@@ -66,10 +66,10 @@ final class CentralMatch {
         truncated = false;
         bestTakenRank = Long.MAX_VALUE;
         remainingHoldings.clear();
-        holdingOffsets.clear();
-        if (holdingOffsets.capacity() > MAX_RETAINED_CAPACITY) {
-            holdingOffsets.compact();
+        for (int index = 0; index < takenPostings.size(); index++) {
+            holdingOffsets.remove(takenPostings.getInt(index));
         }
+        takenPostings.clear();
     }
 
     /** Lists the fills of {@code claim} from what earlier claims have taken. There are none if they would be below its minimum. */
@@ -104,6 +104,7 @@ final class CentralMatch {
                 holdings[claim.site] += getContribution(fill, site);
             }
             holdingOffsets.put(posting, remainingHoldings.size());
+            takenPostings.addInt(posting);
             for (long holding : holdings) {
                 remainingHoldings.addLong(holding);
             }
