@@ -33,7 +33,7 @@ final class MessageDispatcher {
 
     boolean dispatchMessage(int senderId, DirectBuffer buffer, int offset, int length) {
         MessageHeaderDecoder header = frame.header;
-        state.liveness.onMessage(senderId);
+        state.getPeer(senderId).recordMessage(state.nowNanos, state.settings.heartbeatIntervalNanos());
         return switch (frame.readTemplateId(buffer, offset, length)) {
             case AppendDecoder.TEMPLATE_ID ->
                 onAppend(senderId, codecs.appendDecoder.wrapAndApplyHeader(buffer, offset, header));
@@ -254,7 +254,7 @@ final class MessageDispatcher {
             state.changeRole(new PreCandidate(state));
             return false;
         }
-        if (state.fence.observePeerEpoch(senderId, recoveryEpoch)) {
+        if (state.fence.observePeerEpoch(state.getPeer(senderId), recoveryEpoch)) {
             state.getRole().onNonceRenewed();
             return false;
         }

@@ -39,7 +39,7 @@ final class Outbox {
                 .previousIndex(previousIndex)
                 .previousTerm(log.getTerm(previousIndex))
                 .commitIndex(log.getCommitIndex())
-                .followerRecoveryEpoch(state.fence.getPeerEpoch(nodeId))
+                .followerRecoveryEpoch(state.getPeer(nodeId).recoveryEpoch)
                 .flags()
                 .clear()
                 .atLogStart(previousIndex == log.getBaseIndex())
@@ -173,7 +173,7 @@ final class Outbox {
                 .term(state.persistent.getTerm())
                 .incarnation(state.recovery.getIncarnation())
                 .witnessNonce(witnessNonce)
-                .witnessRecoveryEpoch(state.fence.getPeerEpoch(witnessId))
+                .witnessRecoveryEpoch(state.getPeer(witnessId).recoveryEpoch)
                 .shutDown((short) (shutDown ? 1 : 0))
                 .putDurablePrefix(prefix, 0, prefix.length);
         sendMessage(witnessId, registration.limit());

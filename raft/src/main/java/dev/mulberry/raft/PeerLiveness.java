@@ -1,8 +1,6 @@
 package dev.mulberry.raft;
 
-import static dev.mulberry.raft.PeerTable.NEVER;
-
-import dev.mulberry.raft.PeerTable.Peer;
+import static dev.mulberry.raft.Peer.NEVER;
 
 /** Guesses from a replica's messages and connection resets whether a peer is down. No guess affects safety. */
 final class PeerLiveness {
@@ -16,20 +14,9 @@ final class PeerLiveness {
     private static final int REGISTRATION_TIMEOUT_COUNT = 8;
 
     private final ReplicaState state;
-    private final PeerTable peers;
 
-    PeerLiveness(ReplicaState state, PeerTable peers) {
+    PeerLiveness(ReplicaState state) {
         this.state = state;
-        this.peers = peers;
-    }
-
-    void onMessage(int senderId) {
-        Peer sender = peers.getPeer(senderId);
-        sender.heardNanos = state.nowNanos;
-        // The last messages of a process can arrive just after the reset of its connection.
-        if (sender.crashNanos < state.nowNanos - state.settings.heartbeatIntervalNanos()) {
-            sender.crashNanos = NEVER;
-        }
     }
 
     /** A process that exits resets its connections at once. One that closes after a silence has merely timed out. */
@@ -37,21 +24,21 @@ final class PeerLiveness {
         if (wasHeardWithin(nodeId, 1)) {
             markCrashed(nodeId);
         } else if (!(state.getRole() instanceof Leader)) {
-            peers.getPeer(nodeId).resetNanos = state.nowNanos;
+            state.getPeer(nodeId).resetNanos = state.nowNanos;
         }
     }
 
     void markCrashed(int nodeId) {
-        peers.getPeer(nodeId).crashNanos = state.nowNanos;
+        state.getPeer(nodeId).crashNanos = state.nowNanos;
     }
 
     boolean hasCrashed(int nodeId) {
-        return peers.getPeer(nodeId).crashNanos != NEVER;
+        return state.getPeer(nodeId).crashNanos != NEVER;
     }
 
     /** Returns the time of the last message from {@code nodeId}, or {@code Long.MIN_VALUE}. */
     long getHeardNanos(int nodeId) {
-        return peers.getPeer(nodeId).heardNanos;
+        return state.getPeer(nodeId).heardNanos;
     }
 
     boolean isSilent(int nodeId) {
@@ -68,7 +55,7 @@ final class PeerLiveness {
     }
 
     private boolean wasResetShortlyBefore(int nodeId, long timeNanos) {
-        long resetNanos = peers.getPeer(nodeId).resetNanos;
+        long resetNanos = state.getPeer(nodeId).resetNanos;
         return resetNanos > getHeardNanos(nodeId)
                 && resetNanos > timeNanos - REGISTRATION_TIMEOUT_COUNT * state.settings.electionTimeoutNanos();
     }

@@ -1,6 +1,7 @@
 package dev.mulberry.raft;
 
 import java.util.random.RandomGenerator;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /** The parts of a replica that outlive its {@link Role}, the change of role, and the order of work in a poll. */
 final class ReplicaState {
@@ -14,7 +15,7 @@ final class ReplicaState {
     final PersistentState persistent;
     final RecoveryState recovery;
     final RestartFence fence;
-    final PeerLiveness liveness;
+    final PeerLiveness liveness = new PeerLiveness(this);
     final WitnessRegistration registration = new WitnessRegistration(this);
     final WitnessRegistry registry = new WitnessRegistry(this);
     final Outbox outbox;
@@ -28,7 +29,17 @@ final class ReplicaState {
     boolean preferNotToLead;
     boolean degraded;
     DiskSpace diskSpace = DiskSpace.SUFFICIENT;
+
+    /** False only while {@link #registry} is empty, so that the steady state does not touch it. */
+    boolean mayHoldRegistrations;
+
     private Role role;
+
+    private final Int2ObjectHashMap<Peer> peersByNodeId = new Int2ObjectHashMap<>();
+
+    // The two peers that were last looked up, which in a group of three are all.
+    private Peer newerPeer = new Peer(RaftGroup.NO_NODE);
+    private Peer olderPeer = newerPeer;
 
     ReplicaState(
             int nodeId,
@@ -44,15 +55,25 @@ final class ReplicaState {
         log = new RaftLog(settings.chunkBytes(), codecs.cursor, snapshot);
         persistent = new PersistentState(host, log, codecs, settings.maxBatchBytes());
         recovery = new RecoveryState(host, log, persistent, random.nextLong());
-        PeerTable peers = new PeerTable();
-        liveness = new PeerLiveness(this, peers);
-        fence = new RestartFence(random, peers);
+        fence = new RestartFence(random);
         outbox = new Outbox(this, codecs);
         role = new Recovering(this);
     }
 
     Role getRole() {
         return role;
+    }
+
+    Peer getPeer(int nodeId) {
+        if (newerPeer.nodeId == nodeId) {
+            return newerPeer;
+        }
+        if (olderPeer.nodeId == nodeId) {
+            return olderPeer;
+        }
+        olderPeer = newerPeer;
+        newerPeer = peersByNodeId.computeIfAbsent(nodeId, Peer::new);
+        return newerPeer;
     }
 
     <R extends Role> R changeRole(R newRole) {
@@ -111,7 +132,9 @@ final class ReplicaState {
     }
 
     long poll() {
-        registry.removeObsoleteRegistrations();
+        if (mayHoldRegistrations) {
+            registry.removeObsoleteRegistrations();
+        }
         if (role instanceof Leader leader) {
             leader.advanceCommitIndex();
         }

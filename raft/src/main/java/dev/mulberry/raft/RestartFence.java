@@ -15,12 +15,10 @@ import java.util.random.RandomGenerator;
  */
 final class RestartFence {
     private final RandomGenerator random;
-    private final PeerTable peers;
     private long nonce;
     private long recoveryEpoch;
 
-    RestartFence(RandomGenerator random, PeerTable peers) {
-        this.peers = peers;
+    RestartFence(RandomGenerator random) {
         this.random = random;
         onRecoveryRequest();
     }
@@ -33,10 +31,6 @@ final class RestartFence {
         return recoveryEpoch;
     }
 
-    long getPeerEpoch(int peerId) {
-        return peers.getPeer(peerId).recoveryEpoch;
-    }
-
     void renewNonce() {
         nonce = random.nextLong();
     }
@@ -47,8 +41,7 @@ final class RestartFence {
     }
 
     /** Records the non-negative epoch in a peer's response. If it is new, renews the nonce and returns true. */
-    boolean observePeerEpoch(int peerId, long epoch) {
-        PeerTable.Peer peer = peers.getPeer(peerId);
+    boolean observePeerEpoch(Peer peer, long epoch) {
         if (peer.recoveryEpoch == epoch) {
             return false;
         }

@@ -36,7 +36,7 @@ final class WitnessRegistry {
         Registration registration = new Registration(incarnation, term, durablePrefix, shutDown, OptionalLong.empty());
         // During a change of voters, only its own registration proves that this replica has followed no third leader.
         if (hasSameThreeVoters(registration) || state.registration.getRequiredVoterId() == nodeId) {
-            registrationsByNodeId.put(nodeId, registration);
+            putRegistration(nodeId, registration);
             checkedConfiguration = null;
         } else {
             registrationsByNodeId.computeIfPresent(nodeId, (_, held) -> held.incarnation == incarnation ? held : null);
@@ -62,7 +62,7 @@ final class WitnessRegistry {
                 || registration.successor.orElse(incarnation) != incarnation) {
             return null;
         }
-        registrationsByNodeId.put(
+        putRegistration(
                 nodeId,
                 new Registration(
                         registration.incarnation,
@@ -99,6 +99,7 @@ final class WitnessRegistry {
      */
     void removeObsoleteRegistrations() {
         if (registrationsByNodeId.isEmpty()) {
+            state.mayHoldRegistrations = false;
             return;
         }
         Configuration configuration = state.log.getConfiguration();
@@ -111,6 +112,11 @@ final class WitnessRegistry {
                     .removeIf(entry -> !hasSameThreeVoters(entry.getValue())
                             && !isValidDuringReplacement(entry.getKey(), entry.getValue()));
         }
+    }
+
+    private void putRegistration(int nodeId, Registration registration) {
+        registrationsByNodeId.put(nodeId, registration);
+        state.mayHoldRegistrations = true;
     }
 
     private boolean hasSameThreeVoters(Registration registration) {

@@ -10,7 +10,10 @@ public final class UnacknowledgedRefusals {
     private static final long NO_COMMAND = -1;
 
     private final Long2LongHashMap commandNumbersByAccount = new Long2LongHashMap(NO_COMMAND);
-    private long lastCommandNumber;
+
+    /** {@link #NO_COMMAND} while the map is empty, which spares each batch a cache miss. */
+    private long lastCommandNumber = NO_COMMAND;
+
     private long firstUnansweredNumber;
 
     void addRefusal(int accountId, long commandNumber) {
@@ -20,12 +23,13 @@ public final class UnacknowledgedRefusals {
 
     public void acknowledgeBefore(long commandNumber) {
         firstUnansweredNumber = commandNumber;
-        if (lastCommandNumber < commandNumber && !commandNumbersByAccount.isEmpty()) {
+        if (lastCommandNumber != NO_COMMAND && lastCommandNumber < commandNumber) {
+            lastCommandNumber = NO_COMMAND;
             commandNumbersByAccount.clear();
         }
     }
 
     boolean containsAccount(int accountId) {
-        return !commandNumbersByAccount.isEmpty() && commandNumbersByAccount.get(accountId) >= firstUnansweredNumber;
+        return lastCommandNumber != NO_COMMAND && commandNumbersByAccount.get(accountId) >= firstUnansweredNumber;
     }
 }
