@@ -54,7 +54,7 @@ would wait forever.
 
 ```sh
 java --add-exports=java.base/jdk.internal.misc=ALL-UNNAMED -Xmx7g -cp 'cli/target/lib/*' \
-  cli/src/test/java/dev/mulberry/cli/ShippingBenchmark.java open 150000
+  cli/src/test/java/dev/mulberry/cli/ShippingBenchmark.java open 150000 0
 ```
 
 It showed that 30% of all events were acknowledgements, and that two thirds of the writes between sites were for "urgent" events.
@@ -71,6 +71,31 @@ The floor at a 4 ms tick is 0.229 acknowledgements. The import tick would have c
 because each batch names how far its sender has committed, so the origin confirms before it imports the acknowledgement. That
 change was not measured by itself. A queued order takes 0.5 ms longer at the median, and a cancel on a busy shard reaches the other
 sites up to 8 ms later, like a reprice. A longer tick would save little more, and lengthen the burst that local orders wait behind.
+
+## A confirmation waits for one tick
+
+A confirmation waited for three ticks: the sender's, the importer's and that of the returning batch. On a busy node they are 12 ms apart.
+
+| Option | Objection |
+|---|---|
+| Keep 4 ms on a busy node | 0.10 more entries and 0.14 more events per request, and twice the messages |
+| Import every batch on arrival | Twice the import entries |
+| The receiver always favours the same peer | With unequal links, the site that could confirm first is not the one that hurries |
+| **The sender asks one peer** (`Urgency.CONFIRM`), which imports both sites' waiting batches and answers with an empty batch | Chosen. Between equal links each site is asked by one other, so it still imports once per interval |
+
+Release 0.6.0 takes the request as no urgency and ignores the empty batch, so mixed sites confirm as before. `StreamingTest` bounds the
+delay by the shorter round trip, one interval and one step. `ShippingBenchmark` includes the gateway's own deferral:
+
+| `open`, virtual time | Confirmed p50, p99 | Cross-site messages | Cross-site writes | Entries |
+|---|---|---|---|---|
+| 150,000/s, busy nodes, before | 84.1, 101.3 ms | 0.205 | 0.057 | 0.516 |
+| With the request | 80.4, 95.0 ms | 0.289 | 0.089 | 0.520 |
+| Also with [ticks by receiving node](../measurements/shard-loop-cpu.md) | 80.5, 94.4 ms | 0.283 | 0.062 | 0.527 |
+| 20,000/s, idle nodes, before | 78.6, 84.7 ms | 2.14 | 0.254 | 1.96 |
+| With the request | 77.1, 82.6 ms | 2.54 | 0.396 | 2.00 |
+
+On idle nodes it buys 2 ms with half again as many writes between sites. I guessed that the answers to urgent batches caused most of the
+new writes, and stopped asking in those. That saved 0.002 per request: the cause was that every tick wrote to all six remote nodes.
 
 ## Imports starved on a saturated loop
 
