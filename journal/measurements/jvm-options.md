@@ -84,6 +84,6 @@ JVMs each at the same time, in µs per request for the last two of three rounds:
 | ZGC, after `madvise(MADV_COLLAPSE)` on its heap | huge | 2.0 to 3.1 |
 
 Nodes ran Shenandoah for a while because of its huge pages, before this showed that its barriers take the gain back. G1 would
-pause to copy a growing state. The collapse takes about 13 s, beside the warm-up. The load generator keeps Shenandoah.
+pause to copy a growing state. The collapse takes about 13 s, beside the warm-up. The load generator [has no concurrent collector](generator-tail.md).
 
 The standard JVM metrics search for deadlocks, which stops every thread at each scrape. They are no longer registered.
