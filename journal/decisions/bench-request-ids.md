@@ -10,8 +10,12 @@ So the benchmark measured a cheaper path than theirs.
 | Generating | A clock read, the account's and the process's state, and a record of the unsent id. [Measured](../measurements/client-cpu.md#fewer-objects-per-message) |
 | Generating, in release 0.6.0 | One lock for all threads of a process. Under it, an array of 4 MiB was copied every 524,288 ids |
 | Each report | A search among the account's recent ids |
-| Events | Each id is a varint of 8 bytes instead of 1 to 3, and a first event has up to 5 bytes of tag. By the format; not measured alone |
+| Events | Each id is a varint of 8 bytes instead of 1 to 3, and a first event has up to 5 bytes of tag. |
 | Gateway | Less: the refusal of a tagged request needs no check for an earlier copy |
+
+A copy of `ShippingBenchmark open 100000 1` with long, tagged ids sent 142 instead of 104 bytes per request between sites, and 835 instead of 740 within them.
+The whole simulation's CPU time was 14% higher, in one pair of runs on a busy host and with compilation still going on, so that figure only says to look further.
+Encoding an id as its difference from the event's timestamp would save most of its bytes. That was not tried.
 
 ## Options
 
