@@ -85,6 +85,7 @@ describes its own time. The [manual](../README.md#documentation) describes today
 | **Clients** | | |
 | [How do sessions leave a failed node?](decisions/client-failover.md) | Over standby connections | Revised by the next row and by failure detection |
 | [Can a client skip the gateway's hop?](decisions/direct-to-leader.md) | With one session per leading node | Yes |
+| [Which request ids does `bench` send?](decisions/bench-request-ids.md) | The client library's, translated back after the run | Yes |
 | [What slows a report stream?](decisions/report-flow-control.md) | A byte limit that the client moves | Yes |
 | [How does the FIX gateway survive a crash?](decisions/fix-gateway.md) | One transaction for everything, with output held until its commit | Yes |
 | [What if a FIX order is resent?](decisions/fix-resends.md) | One with an unknown id is never placed | Yes |
@@ -102,6 +103,7 @@ describes its own time. The [manual](../README.md#documentation) describes today
 - [The engine's cost per request](measurements/engine-speed.md)
 - [What a request costs a gateway loop](measurements/gateway-cost.md)
 - [A second thread for a busy gateway loop](measurements/gateway-capacity.md)
+- [The load generator's own delay](measurements/generator-tail.md)
 - [Gateway cost and overload](measurements/gateway-overload.md)
 - [An idle node's CPU](measurements/idle-cpu.md)
 - [Warm-up, compiler and collector options](measurements/jvm-options.md)
