@@ -104,3 +104,4 @@ was on a host that withheld 3.6 cores. `SenderThread` now starts at 24 reads in 
 - **1.5 ms at 20,000 orders/s:** the p99 is 2.3. The log's own p99 is 1 ms, and the shard loops are 80% busy, with 9,000 iterations a second and 260 µs per request. Their cost is per entry and per wake-up.
 - **`bursty`:** p50 5.4 and p99 27.6 in one run of 15 s. The generator's own lag had a p99 of 7.2, and it caused 57% of the slow fills.
 - **`quotes`,** at its default of 1,500,000 requests/s: the generator fell 10 s behind, and the p50 was 3.6 s. The run reported 148,020 violations, whose kinds were not kept.
+- **A failover at the peak** was not measured against the rounds. A follower of the hot shard can be 1 MiB or more behind on this host, and a new leader applies that first.
