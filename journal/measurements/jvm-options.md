@@ -47,7 +47,18 @@ barrier to save CPU. These are alternating runs of 5885a717 on a Zen 3 VM, 20 s 
 | Serial | 87.9, 89.7, 89.3 | 439, infinite, 1,261 | Ten in each run, of 34 to 1,239 ms |
 
 The saving is real, at about 7%, but the first collection copies all sessions and reference data, on shared CPUs and at all nodes together.
-Pauses of that length cause elections. ZGC stays.
+Pauses of that length cause elections.
+
+G1 with a young generation of at most 3% of the heap and a pause goal of 5 ms was meant to split that collection into short ones. On b6793d7c,
+likewise, with the steal in cores in parentheses:
+
+| Collector | The nodes' CPU, µs per request | Fill p99, ms | Safepoints over 0.5 ms |
+|---|---|---|---|
+| ZGC | 91.1, 93.5, 91.5 | 49 (1.2), 20 (0.1), 33 (0.9) | None |
+| G1 | 88.7, 92.9, 92.0 | 49 (1.6), 30 (0.3), 22 (0.0) | 240 to 250 in each run, of 5 to 48 ms |
+
+The loops saved about 3 µs, and the collector took 1 of that back. The count of pauses shows that a node still allocated tens of megabytes per
+second, and even the shortest pause was as long as the whole target. ZGC stays. Try again only once a node allocates almost nothing.
 
 ## The warm-up never finished
 
