@@ -41,12 +41,19 @@ final class DeferredWrites {
     int flushDueSessions(long nowNanos, int spareWriteCount) {
         int writeCount = 0;
         double lateness = (nowNanos - Math.min(nowNanos, getDeadlineNanos())) / LATENESS_UNIT_NANOS;
-        while (getDeadlineNanos() <= nowNanos && writeCount < Math.max(spareWriteCount, (int) (lateness * lateness))) {
-            Session session = sessions.remove();
-            if (session.isDeferredUntil(dueTimesNanos.pollLong())) {
+        int maxWriteCount = Math.max(spareWriteCount, (int) (lateness * lateness));
+        // Stale entries go in any case, because each would cause another iteration.
+        while (getDeadlineNanos() <= nowNanos) {
+            Session session = sessions.element();
+            if (session.isDeferredUntil(dueTimesNanos.peekLong())) {
+                if (writeCount == maxWriteCount) {
+                    break;
+                }
                 session.flush(nowNanos);
                 writeCount++;
             }
+            sessions.remove();
+            dueTimesNanos.pollLong();
         }
         return writeCount;
     }

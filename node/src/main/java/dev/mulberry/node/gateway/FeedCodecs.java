@@ -1,7 +1,6 @@
 package dev.mulberry.node.gateway;
 
 import dev.mulberry.engine.event.Event;
-import dev.mulberry.node.feed.Cursor;
 import dev.mulberry.node.feed.codec.CommandEncoder;
 import dev.mulberry.node.feed.codec.CommandRefusedDecoder;
 import dev.mulberry.node.feed.codec.HighestRequestIdDecoder;
@@ -22,5 +21,4 @@ final class FeedCodecs {
     final StreamPositionsEncoder streamPositions = new StreamPositionsEncoder();
     final UnsafeBuffer eventBytes = new UnsafeBuffer();
     final Event event = new Event();
-    final Cursor cursor = new Cursor();
 }

@@ -84,7 +84,7 @@ final class ReplayPageHandler {
     private void advanceStream(Session session, Cursor next, boolean live) {
         session.advanceDeliveredCursor(shardId, next);
         if (session.isStreamStarting(shardId)) {
-            reports.sendPosition(session);
+            session.writePositions(session.getOutput(), context.getCodecs().streamPositions, 1L << shardId);
             session.setStreamReplaying(shardId);
         }
         if (live) {
@@ -141,7 +141,7 @@ final class ReplayPageHandler {
                 if (failure == Reason.NONE && !isLateStart(session)) {
                     advanceStream(session, next, live);
                 } else if (failure == Reason.HISTORY_EXPIRED
-                        && !session.copyDeliveredCursor(shardId, new Cursor()).covers(next)) {
+                        && !session.copyDeliveredCursor(shardId).covers(next)) {
                     session.logOut(failure, "the reports after the cursor of shard " + shardId + " have been archived");
                 } else {
                     replays.addStream(session);

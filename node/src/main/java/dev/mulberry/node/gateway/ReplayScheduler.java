@@ -130,8 +130,8 @@ final class ReplayScheduler {
         if (session.isStreamStarting(shardId)) {
             return STARTING_GROUP;
         }
-        Cursor delivered = session.copyDeliveredCursor(shardId, context.getCodecs().cursor);
-        long lagEventCount = Math.max(0, feedCursor.countEvents() - delivered.countEvents());
+
+        long lagEventCount = Math.max(0, feedCursor.countEvents() - session.countDeliveredEvents(shardId));
         return Long.signum(lagEventCount) + Long.highestOneBit(lagEventCount / SHORT_LAG_EVENT_COUNT);
     }
 
@@ -146,8 +146,13 @@ final class ReplayScheduler {
                 .startTimestamp(group.getFirst().startsAtTimestamp(shardId) ? findEarliestStart(group) : 0);
         ReplayRequestEncoder.StreamsEncoder streams = request.streamsCount(group.size());
         for (Session session : group) {
-            Cursor after = session.copyDeliveredCursor(shardId, context.getCodecs().cursor);
-            streams.next().accountId(session.getReportAccountId()).putAfter(after.get(0), after.get(1), after.get(2));
+
+            streams.next()
+                    .accountId(session.getReportAccountId())
+                    .putAfter(
+                            session.getDeliveredPosition(shardId, 0),
+                            session.getDeliveredPosition(shardId, 1),
+                            session.getDeliveredPosition(shardId, 2));
         }
         batch.endMessage(request);
     }

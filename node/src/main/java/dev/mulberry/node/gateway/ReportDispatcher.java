@@ -12,7 +12,6 @@ import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.MalformedFrameException;
 import dev.mulberry.protocol.MessageBounds;
 import dev.mulberry.protocol.Protocol;
-import dev.mulberry.protocol.StreamPositionsEncoder;
 import java.util.Set;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -77,24 +76,12 @@ final class ReportDispatcher {
         }
     }
 
-    /** Tells the session how far its stream is complete, so that its next replay starts there. */
-    void sendPositionIfAdvanced(Session session) {
+    /** Moves a live stream to the feed's cursor, and returns whether the session has yet to be told of its position. */
+    boolean advancePosition(Session session) {
         if (session.isStreamLive(shardId)) {
             session.advanceDeliveredCursor(shardId, progress.getCursor());
         }
-        Cursor cursor = session.copyDeliveredCursor(shardId, context.getCodecs().cursor);
-        if (cursor.countEvents() > session.getAnnouncedEventCount(shardId)) {
-            sendPosition(session);
-        }
-    }
-
-    void sendPosition(Session session) {
-        Cursor cursor = session.copyDeliveredCursor(shardId, context.getCodecs().cursor);
-        session.setAnnouncedEventCount(shardId, cursor.countEvents());
-        FrameWriter output = session.getOutput();
-        StreamPositionsEncoder positions = output.beginFrame(context.getCodecs().streamPositions);
-        positions.cursorsCount(1).next().shard((short) shardId).putCursor(cursor.get(0), cursor.get(1), cursor.get(2));
-        output.endFrame(positions);
+        return session.hasUnannouncedPosition(shardId);
     }
 
     void onLiveEvent(LiveEventDecoder item, BatchReader reader) {

@@ -3,7 +3,10 @@ package dev.mulberry.node.gateway;
 import dev.mulberry.node.feed.Cursor;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.protocol.EarlierCopy;
+import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.StreamPositionsEncoder;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -117,10 +120,17 @@ abstract class ReportStreams {
         rows[shardId * ROW_LENGTH + origin] = position;
     }
 
-    /** Copies the delivered positions into {@code target}, and returns it. */
-    final Cursor copyDeliveredCursor(int shardId, Cursor target) {
-        int row = shardId * ROW_LENGTH;
-        return target.setAll(rows[row], rows[row + 1], rows[row + 2]);
+    final Cursor copyDeliveredCursor(int shardId) {
+        return Cursor.of(origin -> getDeliveredPosition(shardId, origin));
+    }
+
+    /** Returns {@link Cursor#countEvents} of the delivered positions. */
+    final long countDeliveredEvents(int shardId) {
+        long eventCount = 0;
+        for (int origin = 0; origin < Protocol.MAX_SITE_COUNT; origin++) {
+            eventCount += LogPosition.getIndex(getDeliveredPosition(shardId, origin));
+        }
+        return eventCount;
     }
 
     final void advanceDeliveredCursor(int shardId, Cursor cursor) {
@@ -129,13 +139,21 @@ abstract class ReportStreams {
         }
     }
 
-    /** Returns {@link Cursor#countEvents} of the last cursor that the session was sent. */
-    final long getAnnouncedEventCount(int shardId) {
-        return rows[getSecondRow(shardId) + ANNOUNCED_EVENT_COUNT];
+    final boolean hasUnannouncedPosition(int shardId) {
+        return countDeliveredEvents(shardId) > rows[getSecondRow(shardId) + ANNOUNCED_EVENT_COUNT];
     }
 
-    final void setAnnouncedEventCount(int shardId, long eventCount) {
-        rows[getSecondRow(shardId) + ANNOUNCED_EVENT_COUNT] = eventCount;
+    /** Tells the client how far the streams of {@code shardMask} are complete, so that its next replay starts there. */
+    final void writePositions(FrameWriter output, StreamPositionsEncoder encoder, long shardMask) {
+        StreamPositionsEncoder.CursorsEncoder cursors =
+                output.beginFrame(encoder).cursorsCount(Long.bitCount(shardMask));
+        for (long remainingMask = shardMask; remainingMask != 0; remainingMask &= remainingMask - 1) {
+            int shardId = Long.numberOfTrailingZeros(remainingMask);
+            int row = shardId * ROW_LENGTH;
+            cursors.next().shard((short) shardId).putCursor(rows[row], rows[row + 1], rows[row + 2]);
+            rows[getSecondRow(shardId) + ANNOUNCED_EVENT_COUNT] = countDeliveredEvents(shardId);
+        }
+        output.endFrame(encoder);
     }
 
     /** Returns whether the session's orders are refused, so that a replay that they outrun can finish. */

@@ -256,8 +256,12 @@ final class SessionRegistry {
         if (nowNanos >= session.getPositionsDeadlineNanos()) {
             session.setPositionsDeadlineNanos(nowNanos + POSITIONS_INTERVAL_NANOS);
             context.getBackgroundScheduler().spendRows(channels.size());
+            long shardMask = 0;
             for (int shardId = 0; shardId < channels.size(); shardId++) {
-                channels.get(shardId).getReports().sendPositionIfAdvanced(session);
+                shardMask |= channels.get(shardId).getReports().advancePosition(session) ? 1L << shardId : 0;
+            }
+            if (shardMask != 0) {
+                session.writePositions(session.getDeferredOutput(), context.getCodecs().streamPositions, shardMask);
             }
         }
     }
