@@ -35,3 +35,34 @@ On a saturated loop a round trip can bring more than 256 events for ever. The se
 
 **Wrong guess.** The first version also wrote every replay request from a job, one iteration later. A resumed session's first order then overtook its request, so the
 leader saw a missed event and read history for a session that had missed nothing. A job now runs at once if no other waits and the slice has time left.
+
+## Results
+
+One run per cell on an otherwise idle 32-vCPU AMD EPYC VM, with and without the changes of this entry and of [gateway-cost.md](../measurements/gateway-cost.md). Times are in ms.
+
+A drop copy replays 2.1 million reports from one node that takes 30,000 orders/s. The fill p99 is 2 to 5 ms otherwise.
+
+| | Before | After |
+|---|---|---|
+| Fill p50; p99 in the replay's first second | 48; 336 | 1.6; 20 |
+| p99 in the next two seconds | 14, 8.7 | 5.3, 2.2 |
+| Reports in the first second, millions | 1.6 | 1.1 |
+
+The 20 ms was not traced. The merge of a page on the shard loop is still one step, and the warm-up may not reach this code.
+
+A node of the hot site is killed, and five seconds later one of the next hot site. In the runs after the change, the second site had no `ElectionGate`, which made no clear difference.
+
+| Orders/s | Refused as overloaded, before | After | Longest stall, before | After | Slowest fills, before | After |
+|---|---|---|---|---|---|---|
+| 60,000 | 1 | 0 | 106 | 207 | 180, 300 | 258, 176 |
+| 100,000 | 1 | 1 | 126 | 256 | 261, 243 | 527, 315 |
+| 150,000 | 110,177 (1.5 cores of steal) | 131,170 | 1,682 | 825 | 900, 2,057 | 2,024, 656 |
+
+At the peak that host is saturated before the kill, and the slowest orders wait in front of the leaders (`to_proposal`), so no scheduling of replays avoids the refusals.
+
+**Wrong guess.** The stall doubled below the peak. The likely cause: a re-elected shard answers nobody until all its streams have replayed, and those replays now queued behind the moved sessions'. For 300 ms after an
+election, a replay of several sessions therefore runs at once, as it did before. That correction has not been measured on a cluster.
+
+## Not moved to the scheduler
+
+State transfers, the catch-up and early cancels keep their own throttles. A transfer's cost is mostly on other threads and the disk, which this share does not limit.

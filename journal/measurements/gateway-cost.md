@@ -44,3 +44,18 @@ connection one of the variants and timed each call, so all variants met the same
 
 The deep prefetch is worth about 1 µs per request on each side. It was not kept: it follows pointers in BoringSSL's private structures, and a key update frees what they point to,
 so a peer could make it read unmapped memory.
+
+Reno is kept for connections with a round trip under 1 ms. Edge-triggered epoll is kept too; an echo server in C saved 0.5 µs per request with it, and it was not measured here.
+
+## On a cluster
+
+One run of `open` per cell on an otherwise idle host, with and without all these changes. The figure is the cores of the nine gateway loops before any fault.
+
+| Orders/s | Before | After | Per request |
+|---|---|---|---|
+| 60,000 | 6.38 | 6.02 | -4 µs |
+| 100,000 | 7.33 | 6.94 | -3 µs |
+| 150,000 | 7.67, with 1.5 cores of steal | 7.72 | Unknown |
+
+A loop that saves time runs more and shorter iterations, so its CPU time falls by less than its work. The floor of 2.4 µs was not reached. What remains are first touches of a session and of a shard, and a kernel
+share that follows from one read and about one write per request.

@@ -65,6 +65,9 @@ public final class FeedService implements ShardService {
 
     private boolean hasSubscriptions;
 
+    /** Until then, every session of the shard may be waiting for its replay from this new leader. */
+    private long recoveryEndNanos;
+
     public FeedService(Shard shard, FeedLoopState loopState) {
         this.loopState = loopState;
         reader = loopState.reader;
@@ -114,6 +117,7 @@ public final class FeedService implements ShardService {
 
     @Override
     public void onLeadershipGained() {
+        recoveryEndNanos = getNowNanos() + BackgroundScheduler.FAILOVER_NANOS;
         disconnectTimers.onLeadershipGained();
     }
 
@@ -257,7 +261,7 @@ public final class FeedService implements ShardService {
             hasSubscriptions = true;
             expiryCheckNanos = 0;
         }
-        long nowNanos = shard.getLoopContext().getTimeSource().getMonotonicNanos();
+        long nowNanos = getNowNanos();
         if (subscription != null && subscription.acceptBatch(subscriptionId, batch.sequence(), nowNanos)) {
             subscription.getRefusedMassCancels().acknowledgeBefore(batch.firstUnansweredNumber());
             readItems(subscription);
@@ -323,7 +327,7 @@ public final class FeedService implements ShardService {
             return;
         }
         int ownerId = laggingAccounts.getFirstAccountId();
-        runReplayJob(subscription, ownerId, () -> {
+        runReplayJob(subscription, ownerId, accounts, () -> {
             long currentEventCount = history.getEnd().countEvents();
             reads.spendRows(Math.min(currentEventCount - after.countEvents(), PageReader.MAX_ROWS_PER_PAGE));
             // The other accounts may have had events since the request.
@@ -337,13 +341,23 @@ public final class FeedService implements ShardService {
         });
     }
 
-    private void runReplayJob(Subscription subscription, int ownerId, Runnable job) {
-        reads.runOrAddJob(ownerId, () -> {
+    /** The replay of many sessions after an election is not background work: the shard answers nobody until it ends. */
+    private void runReplayJob(Subscription subscription, int ownerId, AccountFilter accounts, Runnable step) {
+        Runnable job = () -> {
             if (subscription.isOpen()) {
-                job.run();
+                step.run();
                 shard.requestPoll();
             }
-        });
+        };
+        if (getNowNanos() < recoveryEndNanos && accounts.countAccounts() > 1) {
+            job.run();
+        } else {
+            reads.runOrAddJob(ownerId, job);
+        }
+    }
+
+    private long getNowNanos() {
+        return shard.getLoopContext().getTimeSource().getMonotonicNanos();
     }
 
     private void findStreamStart(Subscription subscription, long replayId, ReplayRequestDecoder request) {
@@ -386,7 +400,7 @@ public final class FeedService implements ShardService {
                 after,
                 laggingAccounts.narrowQuery(pageReader.createReplayFilter()),
                 Long.MAX_VALUE,
-                page -> runReplayJob(subscription, ownerId, () -> {
+                page -> runReplayJob(subscription, ownerId, accounts, () -> {
                     if (page.failure() != Reason.NONE || !tryFinishReplay(subscription, replayId, accounts, page)) {
                         subscription.addReplayPage(replayId, page, false);
                     }

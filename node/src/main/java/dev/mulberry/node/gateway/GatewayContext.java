@@ -69,7 +69,9 @@ final class GatewayContext {
         this.loop = loop;
         router = new LeaderRouter(node, loop);
         backgroundScheduler = new BackgroundScheduler(loop.getTimeSource());
-        writeScheduler = new WriteScheduler(node.getCounters().getCounter("gateway_client_writes"));
+        writeScheduler = new WriteScheduler(
+                node.getCounters().getCounter("gateway_client_writes"),
+                scaleSize(WriteScheduler.MIN_DEFERRING_READS_PER_SECOND, 1));
         for (ClientResource resource : ClientResource.values()) {
             memoryLimits.put(resource, new MemoryLimit(resource, node.getSettings()));
         }

@@ -161,8 +161,7 @@ public final class GatewayLoop implements ClientAcceptor {
             pollChannels(nowNanos);
         }
         context.getWriteScheduler()
-                .setLoadPressure(
-                        Math.max(loop.getLoadPressure(), context.getPacer().getNetworkPressure()));
+                .updatePressure(loop.getLoadPressure(), context.getPacer().getNetworkPressure(), nowNanos);
         sessions.flushSessions(nowNanos);
         if (context.getBackgroundScheduler().hasJobs()) {
             loop.getTransport().flush();

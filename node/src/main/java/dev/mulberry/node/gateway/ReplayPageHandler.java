@@ -51,10 +51,16 @@ final class ReplayPageHandler {
         sliceEventCount = context.scaleSize(SLICE_EVENT_COUNT, 64);
     }
 
-    /** Handles the page at which {@code reader} is, and moves past it. */
-    void onReplayPage(BatchReader reader) {
+    /**
+     * Handles the page at which {@code reader} is, and moves past it.
+     *
+     * @param isRecovering whether the subscription is new, so that a page of many sessions holds up all of the shard's answers
+     */
+    void onReplayPage(BatchReader reader, boolean isRecovering) {
         Delivery delivery = new Delivery(reader);
-        if (delivery.events.count() <= sliceEventCount || (delivery.isLast && !tryDeferLastPage(delivery.group))) {
+        if (delivery.events.count() <= sliceEventCount
+                || (isRecovering && delivery.group.size() > 1)
+                || (delivery.isLast && !tryDeferLastPage(delivery.group))) {
             delivery.deliverEvents(Integer.MAX_VALUE);
             delivery.completePage(delivery.isLast);
             return;

@@ -17,6 +17,7 @@ import dev.mulberry.node.feed.codec.RemoveAccountEncoder;
 import dev.mulberry.node.feed.codec.ReplayPageDecoder;
 import dev.mulberry.node.feed.codec.RequestBatchEncoder;
 import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.BackgroundScheduler;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.EarlierCopy;
@@ -66,6 +67,10 @@ final class ShardChannel {
     private @Nullable BatchWriter pendingBatch;
 
     private boolean isReplayJobQueued;
+
+    /** Until then, every session may be waiting for its replay in a new subscription, so those replays are not background work. */
+    private long recoveryEndNanos;
+
     private int leaderNodeId = NodeId.NONE;
     private long term = -1;
     private long subscriptionId;
@@ -209,6 +214,7 @@ final class ShardChannel {
             return;
         }
         if (++receivedSequence == 1) {
+            recoveryEndNanos = context.getNowNanos() + BackgroundScheduler.FAILOVER_NANOS;
             context.getSubscribedSessions().forEach(this::writePresence);
         }
         boolean hasResumed = !context.isShardReplaying(shardId);
@@ -308,12 +314,17 @@ final class ShardChannel {
     }
 
     private void scheduleReplayRequests(long nowNanos) {
-        if (!isReplayJobQueued
+        boolean isRecovering = nowNanos < recoveryEndNanos;
+        if ((isRecovering || !isReplayJobQueued)
                 && reports.getReplays().canRequestPage()
                 && (context.getSubscribedSessions().size() <= ElectionGate.MAX_UNGATED_SESSION_COUNT
                         || context.getElectionGate().mayReplay(shardId, nowNanos))) {
-            isReplayJobQueued = true;
-            context.getBackgroundScheduler().runOrAddJob(GatewayContext.LOOP_OWNER_ID, this::writeReplayRequests);
+            if (isRecovering) {
+                reports.getReplays().writeRequests(this::getPendingBatch);
+            } else {
+                isReplayJobQueued = true;
+                context.getBackgroundScheduler().runOrAddJob(GatewayContext.LOOP_OWNER_ID, this::writeReplayRequests);
+            }
         }
     }
 
@@ -329,7 +340,7 @@ final class ShardChannel {
         switch (reader.getTemplateId()) {
             case LiveEventDecoder.TEMPLATE_ID -> reports.onLiveEvent(reader.decode(codecs.liveEvent), reader);
             case ReplayPageDecoder.TEMPLATE_ID -> {
-                replayPages.onReplayPage(reader);
+                replayPages.onReplayPage(reader, /* isRecovering= */ context.getNowNanos() < recoveryEndNanos);
                 commands.requestHeldScan();
             }
             case CommandRefusedDecoder.TEMPLATE_ID ->

@@ -26,6 +26,14 @@ final class WriteScheduler {
     /** A wake-up costs as much as two writes, so a deferred write waits this much longer for an iteration that input causes. */
     private static final long TIMER_SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    /**
+     * A loop looks busy long before it lacks time, because short iterations are inefficient. So confirmations wait only above this rate, and
+     * for their full delay at one and a half times it. See journal/decisions/confirmation-delay.md.
+     */
+    static final int MIN_DEFERRING_READS_PER_SECOND = 10_000;
+
+    private static final long RATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     /** The answers that one poll writes, besides two for each read since the last. The rest follow the next reads. */
     static final int MAX_URGENT_WRITE_COUNT = 64;
 
@@ -38,19 +46,33 @@ final class WriteScheduler {
     private final DeferredWrites deferredDealerWrites =
             new DeferredWrites(MIN_DELAY_NANOS, MAX_EXTRA_DEALER_DELAY_NANOS);
     private final LongAdder writeCounter;
+    private final int minDeferringReadRate;
     private int readCount;
+    private long intervalStartNanos;
+    private long intervalReadCount;
+    private double maxConfirmationPressure;
 
-    WriteScheduler(LongAdder writeCounter) {
+    /** @param minDeferringReadRate see {@link #MIN_DEFERRING_READS_PER_SECOND} */
+    WriteScheduler(LongAdder writeCounter, int minDeferringReadRate) {
+        this.minDeferringReadRate = minDeferringReadRate;
         this.writeCounter = writeCounter;
     }
 
-    void setLoadPressure(double loadPressure) {
-        deferredWrites.setLoadPressure(loadPressure);
-        deferredDealerWrites.setLoadPressure(loadPressure);
+    void updatePressure(double loadPressure, double networkPressure, long nowNanos) {
+        if (nowNanos - intervalStartNanos >= RATE_INTERVAL_NANOS) {
+            double readRate = (double) (intervalReadCount * TimeUnit.SECONDS.toNanos(1))
+                    / (double) (nowNanos - intervalStartNanos);
+            maxConfirmationPressure = Math.clamp(2 * (readRate / minDeferringReadRate - 1), 0, 1);
+            intervalStartNanos = nowNanos;
+            intervalReadCount = 0;
+        }
+        deferredWrites.setLoadPressure(Math.max(Math.min(loadPressure, maxConfirmationPressure), networkPressure));
+        deferredDealerWrites.setLoadPressure(Math.max(loadPressure, networkPressure));
     }
 
     void recordRead() {
         readCount++;
+        intervalReadCount++;
     }
 
     void addUrgentSession(Session session) {

@@ -24,7 +24,7 @@ public final class BackgroundScheduler {
     /** While no job waits, unused time accumulates up to this amount. */
     static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    static final long FAILOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+    public static final long FAILOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
     /** A longer measurement is a pause of the thread, for which later jobs must not wait. */
     private static final long MAX_MEASURED_NANOS = TimeUnit.MILLISECONDS.toNanos(10);

@@ -7,9 +7,12 @@ import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.protocol.HeartbeatEncoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A hundred traders of one gateway loop, whose fills and confirmations each arrive in one burst. */
 class WriteBurstTest {
@@ -74,6 +77,23 @@ class WriteBurstTest {
         context.getWriteScheduler().flushSessions(venue.getMonotonicNanos(), removedSessions::add);
 
         assertThat(removedSessions).containsExactly(last);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"9000, 0", "16000, 151"})
+    void aBusyNodeDelaysConfirmationsOnlyAtAHighReadRate(int readsPerSecond, long expectedDelayMillis) {
+        GatewayContext context =
+                new GatewayContext(venue.getNode(NodeId.parseName("a3")), venue.createLoopContext("a3"));
+        WriteScheduler scheduler = context.getWriteScheduler();
+        scheduler.updatePressure(1, 0, venue.getMonotonicNanos());
+        IntStream.range(0, readsPerSecond).forEach(_ -> scheduler.recordRead());
+        venue.skipMillis(1000);
+        long nowNanos = venue.getMonotonicNanos();
+        scheduler.updatePressure(1, 0, nowNanos);
+        new Session(context, venue.openConnection("a3")).getDeferredOutput();
+
+        assertThat(TimeUnit.NANOSECONDS.toMillis(scheduler.getDeadlineNanos(nowNanos) - nowNanos))
+                .isEqualTo(expectedDelayMillis);
     }
 
     private void fillWithoutShipping() {
