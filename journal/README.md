@@ -79,6 +79,7 @@ describes its own time. The [manual](../README.md#documentation) describes today
 | [How long may a TLS key be used?](decisions/tls-key-limit.md) | A stream closes after 256 GiB | Yes |
 | [How does a gateway talk to a shard?](decisions/gateway-feed.md) | Through one ordered subscription, with no retransmission | Yes |
 | [How much of a loop may background work take?](decisions/background-share.md) | One slice of each iteration, and a third of the time | Yes |
+| [When does a confirmation wait?](decisions/confirmation-delay.md) | At a high read rate, for its trader's next answer | Yes |
 | [How fast are reads?](decisions/gateway-reads.md) | Each is timed at two sizes; bulk history is the slowest | Yes |
 | [Can one account delay another?](decisions/account-fairness.md) | The account with the least work is served first | Yes |
 | [How is a slow fill explained?](decisions/flight-recorder.md) | Each loop always records its delays, and `bench` joins them by event index | Yes |
