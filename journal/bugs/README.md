@@ -284,6 +284,8 @@
 
 ## sites
 
+- [A backup at a lagging site dropped control changes that the backup already had](sites/backup-forgets-control-changes.md)
+- [A restore from the last surviving site lost confirmed fills that the site held](sites/backup-omits-last-sites-fills.md)
 - [A retire command that failed still retired a live site](sites/failed-retire-command-retires-a-live-site.md)
 - [An increase that was forwarded to a lost site was sold twice](sites/forwarded-increase-is-sold-twice.md)
 - [A healthy site was retired without --force](sites/healthy-site-retired-without-force.md)
@@ -300,6 +302,7 @@
 - [A replacement's nodes reported ready during its join](sites/replacement-is-ready-during-its-join.md)
 - [A replacement traded before it had imported the history](sites/replacement-trades-before-its-import.md)
 - [A site that restarted while one link was cut took only cancels](sites/restart-during-link-cut.md)
+- [A restore overwrote an increment whose manifest had not been copied yet](sites/restore-overwrites-uncopied-increment.md)
 - [A retirement was decided although a survivor's disks were full](sites/retirement-beside-a-full-survivor.md)
 - [A retirement ran forwarded amends in reverse](sites/retirement-reorders-forwarded-amends.md)
 - [A retirement resumed the lost site's suspended postings](sites/retirement-resumes-suspended-postings.md)

@@ -49,6 +49,11 @@ final class BackupCommand extends SessionCommand {
     @Option(names = "--partial", description = "Copy what is stable now, as while a site is unreachable.")
     private boolean partial;
 
+    @Option(
+            names = "--unstable",
+            description = "Copy every event that the site has committed, for a restore from the last surviving site.")
+    private boolean unstable;
+
     @Override
     int runSession(Session session) throws IOException, InterruptedException {
         if (directory == null) {
@@ -99,11 +104,14 @@ final class BackupCommand extends SessionCommand {
                 session::getHistory,
                 session.getLogon().shardCount(),
                 Duration.ofSeconds(waitSeconds));
-        List<HistoryDigest> ends =
-                partial ? selector.findPartialEnds(Long.MAX_VALUE) : selector.waitUntilCommittedEventsAreStable();
+        List<HistoryDigest> ends = partial || unstable
+                ? selector.findPartialEnds(Long.MAX_VALUE)
+                : selector.waitUntilCommittedEventsAreStable();
         return ends.stream()
-                .map(end ->
-                        BackupWriter.Cut.ofPositions(end.throughTimestamp(), end.digest(), end.cursor()::getPosition))
+                .map(end -> BackupWriter.Cut.ofPositions(
+                        end.throughTimestamp(),
+                        end.digest(),
+                        (unstable ? end.liveCursor() : end.cursor())::getPosition))
                 .toList();
     }
 

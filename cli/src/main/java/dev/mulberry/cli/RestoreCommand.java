@@ -101,8 +101,19 @@ final class RestoreCommand implements Callable<Integer> {
                     + " venue cannot be recovered by `site retire` and `site join`");
         }
         try (var _ = BackupFiles.lockBackup(directory)) {
+            BackupDirectory backup = BackupFiles.openBackup(directory);
+            // The restore takes that increment's number and overwrites its files.
+            if (backup.hasIncompleteIncrement()) {
+                int number = backup.getManifests().size() + 1;
+                throw new IllegalStateException(String.format(
+                        Locale.ROOT,
+                        "nothing was restored, because increment %d has no manifest. If this is a copy, complete it."
+                                + " If a command was interrupted, move %s out of the backup to restore the earlier increments",
+                        number,
+                        directory.resolve(BackupDirectory.formatNumber(number))));
+            }
             Manifest manifest = VenueRestore.appendRestore(
-                    BackupFiles.openBackup(directory),
+                    backup,
                     TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis()),
                     new SecureRandom(),
                     BackupFiles.createReplayExecutor());

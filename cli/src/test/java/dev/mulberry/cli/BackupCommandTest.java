@@ -45,7 +45,8 @@ class BackupCommandTest {
             runCommand(0, post + 900);
             runCommand(0, "backup " + backup);
             assertThat(runCommand(0, order + 20)).contains("\"FILL\"");
-            assertThat(runCommand(0, "backup --site b --json " + backup)).contains("\"increment\":2");
+            assertThat(runCommand(0, "backup --site b --unstable --json " + backup))
+                    .contains("\"increment\":2");
             assertThat(runCommand(0, order + 5)).contains("\"FILL\"");
 
             assertThat(runCommand(1, "restore " + backup)).contains("a1, b1, c1 still answer");
@@ -54,6 +55,10 @@ class BackupCommandTest {
         configuration.nodes().forEach(node -> IoUtil.delete(node.dataDirectory().toFile(), false));
 
         assertThat(runCommand(1, "node bootstrap --name a1 --from " + backup)).contains("does not end with a restore");
+        Path lastManifest = backup.resolve("manifests/000002.json.gz");
+        Path uncopiedManifest = Files.move(lastManifest, directory.resolve("uncopied.json.gz"));
+        assertThat(runCommand(1, "restore " + backup)).contains("increment 2 has no manifest");
+        Files.move(uncopiedManifest, lastManifest);
         assertThat(runCommand(0, "restore " + backup)).contains("incarnation 16");
         for (NodeConfiguration node : configuration.nodes()) {
             runCommand(0, "node bootstrap --name " + node.getName() + " --from " + backup);

@@ -218,7 +218,8 @@ public final class BackupDirectory {
         return MANIFEST_DIRECTORY + "/" + formatNumber(number) + MANIFEST_SUFFIX;
     }
 
-    private static String formatNumber(int number) {
+    /** Returns the name of the directory of increment {@code number}. */
+    public static String formatNumber(int number) {
         return String.format(Locale.ROOT, "%06d", number);
     }
 }

@@ -30,7 +30,7 @@ public final class BackupWriter {
         String exportChanges(String firstIndex);
     }
 
-    /** The end of a shard's stable history, with the last index of each origin log. */
+    /** A shard's frontier and digest, and the last index to copy of each origin log, which is not before that frontier. */
     public record Cut(long throughTimestamp, long digest, List<Long> lastIndexes) {
         /** {@code positions} gives each origin's {@link LogPosition}. */
         public static Cut ofPositions(long throughTimestamp, long digest, IntToLongFunction positions) {
@@ -67,6 +67,12 @@ public final class BackupWriter {
                 || maxAccountId.get() >= data.getAccounts().size()) {
             throw new SiteBehindException(
                     "the site has events of an instrument or account whose definition it lacks; repeat the command");
+        }
+        // A restore reads only the last increment's changes.
+        if (!directory.getManifests().isEmpty() && !changes.supersedes(directory.readChanges(), siteCount)) {
+            throw new SiteBehindException(
+                    "the backup has control changes that this site lacks: it is behind, or the backup"
+                            + " is of another cluster. Use another --site, or a new directory");
         }
         Manifest manifest =
                 new Manifest(Manifest.FORMAT_VERSION, siteCount, shards, changes.getCount(), Manifest.Restore.NONE);

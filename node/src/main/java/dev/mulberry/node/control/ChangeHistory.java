@@ -83,6 +83,19 @@ public final class ChangeHistory {
         return applyChanges(siteCount, new SplittableRandom(changes.size())).getData();
     }
 
+    /**
+     * Returns whether these changes can replace {@code earlier}: they include all of it, or they retire a further site, with
+     * which the others may have been lost.
+     */
+    public boolean supersedes(ChangeHistory earlier, int siteCount) throws CorruptDataException {
+        ReferenceState state = applyChanges(siteCount, new SplittableRandom(changes.size()));
+        ReferenceData earlierData = earlier.computeData(siteCount);
+        return earlier.changes.stream().allMatch(change -> state.getLog().containsChange(change.getId()))
+                || IntStream.range(0, siteCount)
+                        .anyMatch(site -> countRetirements(state.getData().getSiteState(site))
+                                > countRetirements(earlierData.getSiteState(site)));
+    }
+
     /** Returns the incarnation with which a restore starts every site. */
     public int chooseIncarnation(int siteCount) throws CorruptDataException {
         ReferenceData data = computeData(siteCount);
@@ -127,6 +140,10 @@ public final class ChangeHistory {
             throw new CorruptDataException("a control change needs a newer release");
         }
         return state;
+    }
+
+    private static int countRetirements(SiteState state) {
+        return state.incarnation() + (state.retired() ? 1 : 0);
     }
 
     private static ReferenceState createState(int siteCount) {

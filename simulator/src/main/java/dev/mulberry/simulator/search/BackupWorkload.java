@@ -16,11 +16,13 @@ final class BackupWorkload {
 
     private final Simulation simulation;
     private final boolean isEnabled;
-    private final SimulatedBackup backup = new SimulatedBackup();
+    private final boolean copiesUnstableEvents;
+    private SimulatedBackup backup = new SimulatedBackup();
 
     BackupWorkload(Simulation simulation, long seed) {
         this.simulation = simulation;
         isEnabled = seed % SEEDS_PER_BACKUP == 2;
+        copiesUnstableEvents = seed / SEEDS_PER_BACKUP % 2 == 1;
     }
 
     /** A site may refuse, or be behind the last increment. The next attempt then finds the files of this one. */
@@ -31,7 +33,15 @@ final class BackupWorkload {
         Recorder recorder = simulation.getCluster().getRecorder();
         try {
             int site = NodeId.parseSiteName(choices.chooseElement(simulation.getLiveSiteNames()));
-            recorder.recordOccurrence("backup.increments", backup.takeBackup(simulation.getCluster(), site));
+            if (copiesUnstableEvents) {
+                // A later fault can lose these events with their site, so no increment continues them.
+                SimulatedBackup newBackup = new SimulatedBackup();
+                recorder.recordOccurrence(
+                        "backup.unstable_copies", newBackup.takeUnstableBackup(simulation.getCluster(), site));
+                backup = newBackup;
+            } else {
+                recorder.recordOccurrence("backup.increments", backup.takeBackup(simulation.getCluster(), site));
+            }
         } catch (CompletionException | SiteBehindException failure) {
             recorder.recordOccurrence("backup.failures", failure);
         }

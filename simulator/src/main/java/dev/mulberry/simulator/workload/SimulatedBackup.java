@@ -1,5 +1,6 @@
 package dev.mulberry.simulator.workload;
 
+import dev.mulberry.client.model.Cursor;
 import dev.mulberry.client.model.HistoryDigest;
 import dev.mulberry.client.session.LogQuery;
 import dev.mulberry.client.session.Queries;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** A backup directory, and the command {@code backup --partial} that adds to it while simulated time passes. */
@@ -47,8 +49,18 @@ public final class SimulatedBackup {
         return takeBackup(cluster, site, /* throughTimestamp= */ 0);
     }
 
+    /** Runs {@code backup --unstable}. */
+    public Manifest takeUnstableBackup(Cluster cluster, int site) {
+        return writeIncrement(cluster, site, /* throughTimestamp= */ 0, HistoryDigest::liveCursor);
+    }
+
     /** Ends each shard at {@code throughTimestamp}, or at its frontier if that is 0. */
     public Manifest takeBackup(Cluster cluster, int site, long throughTimestamp) {
+        return writeIncrement(cluster, site, throughTimestamp, HistoryDigest::cursor);
+    }
+
+    private Manifest writeIncrement(
+            Cluster cluster, int site, long throughTimestamp, Function<HistoryDigest, Cursor> endSelector) {
         SessionDriver driver =
                 new SessionDriver(cluster, site, ReferenceData.INITIAL_OPERATOR_NAME, SessionListener.NONE);
         BackupWriter.Source source = new BackupWriter.Source() {
@@ -68,7 +80,9 @@ public final class SimulatedBackup {
         try {
             List<BackupWriter.Cut> cuts = IntStream.range(
                             0, cluster.getSettings().shardCount())
-                    .mapToObj(shard -> toCut(runQuery(cluster, driver, Queries.readDigest(shard, throughTimestamp))))
+                    .mapToObj(shard -> runQuery(cluster, driver, Queries.readDigest(shard, throughTimestamp)))
+                    .map(end -> BackupWriter.Cut.ofPositions(
+                            end.throughTimestamp(), end.digest(), endSelector.apply(end)::getPosition))
                     .toList();
             return new BackupWriter(
                             openDirectory(), source, cluster.getSettings().getSiteCount())
@@ -78,10 +92,6 @@ public final class SimulatedBackup {
         } finally {
             driver.close();
         }
-    }
-
-    private static BackupWriter.Cut toCut(HistoryDigest end) {
-        return BackupWriter.Cut.ofPositions(end.throughTimestamp(), end.digest(), end.cursor()::getPosition);
     }
 
     private static <T> T runQuery(Cluster cluster, SessionDriver driver, Query<T> query) {

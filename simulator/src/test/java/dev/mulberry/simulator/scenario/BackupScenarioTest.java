@@ -24,6 +24,7 @@ import dev.mulberry.simulator.check.ConvergenceChecker;
 import dev.mulberry.simulator.check.RestoreChecker;
 import dev.mulberry.simulator.runtime.Cluster;
 import dev.mulberry.simulator.runtime.ClusterSettings;
+import dev.mulberry.simulator.runtime.Links;
 import dev.mulberry.simulator.runtime.SessionDriver;
 import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.simulator.workload.SimulatedBackup;
@@ -162,6 +163,26 @@ class BackupScenarioTest extends OperatorScenario {
     }
 
     @Test
+    void lastSurvivingSiteSuppliesTheFillsThatFollowedTheFirstLoss() throws IOException {
+        startCluster();
+        postOffer(connectDealer("a"), 900);
+        dropMessages(Links.around("c"));
+        assertThat(buy(connectTrader("b"), 20)).isEqualTo(20);
+        runForMillis(3000);
+        dropMessages(Links.around("b"));
+        assertThat(buyLocally(connectTrader("a"), 30)).isEqualTo(30);
+        takeBackup(0);
+        assertThat(verifyBackup().fillCount()).isZero();
+
+        Manifest manifest = backup.takeUnstableBackup(simulation.getCluster(), 0);
+
+        assertThat(verifyBackup().fillCount()).isEqualTo(2);
+        new RestoreChecker(manifest).checkBackup(simulation.getCommittedLogs());
+        backup.takeBackup(restoreVenue().getCluster(), 2);
+        assertThat(verifyBackup().fillCount()).isGreaterThan(2);
+    }
+
+    @Test
     void singleSiteIsRestored() throws IOException {
         startCluster(new Simulation(ClusterSettings.DEFAULT.withNodeCounts(3), 1, null));
         postOffer(connectDealer("a"), 900);
@@ -217,6 +238,13 @@ class BackupScenarioTest extends OperatorScenario {
                 file.write(position, new byte[] {(byte) ~original[0]}, 0, 1);
                 assertThatThrownBy(this::verifyBackup).hasMessageContaining(path);
                 file.write(position, original, 0, 1);
+
+                byte[] contents = file.readExactly(0, (int) file.getSizeBytes());
+                for (int sizeBytes : new int[] {contents.length - 1, contents.length / 2, 0}) {
+                    file.truncate(sizeBytes);
+                    assertThatThrownBy(this::verifyBackup).hasMessageContaining(path);
+                }
+                file.write(0, contents, 0, contents.length);
             }
             disk.move(path, "elsewhere");
             assertThatThrownBy(this::verifyBackup).as(path).hasMessageContaining("missing");

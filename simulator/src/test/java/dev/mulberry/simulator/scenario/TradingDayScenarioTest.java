@@ -11,6 +11,7 @@ import dev.mulberry.node.runtime.Address;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
+import dev.mulberry.protocol.TimeInForce;
 import dev.mulberry.protocol.TradingSchedule;
 import dev.mulberry.simulator.check.TrackedRequest;
 import dev.mulberry.simulator.runtime.Links;
@@ -225,6 +226,83 @@ class TradingDayScenarioTest extends OperatorScenario {
 
         // The first is its predecessor's.
         assertThat(listEvents("c", EventType.VENUE_CLOSED)).hasSize(2);
+    }
+
+    @Test
+    void restingOrdersMatchNoPostingOrAmendOfThePreOpenUntilTheOpen() {
+        startCluster();
+        SimulatedClient dealer = connectDealer("a");
+        List<TrackedRequest<Order>> orders = SITES.stream()
+                .map(site -> placeRestingOrder(connectTrader(site)))
+                .toList();
+        runCommand("b", "pre-open");
+
+        TrackedRequest<Post> posting = postOffer(dealer, 6);
+        assertThat(simulation.awaitOutcome(dealer.amend(posting, 24)).hasReport(ReportType.REJECTED))
+                .isFalse();
+        runForMillis(2_000);
+        assertThat(orders).allMatch(order -> order.getFilledQuantity() == 0);
+
+        runCommand("c", "resume", "");
+        runForMillis(2_000);
+        assertThat(orders.stream().mapToLong(TrackedRequest::getFilledQuantity).sum())
+                .isEqualTo(24);
+    }
+
+    @Test
+    void orderThatWaitsForQuotaGetsNoFillAfterTheClose() {
+        startCluster();
+        postOffer(connectDealer("a"), 90);
+        SimulatedClient trader = connectTrader("c");
+        ShortNight night = ShortNight.startingIn(getWallNanos(), 2, 1, 2, /* cancelPostings= */ false);
+        loadSchedule("a", night.createSchedule());
+        runUntilMillisAfter(night.closeTime(), -30);
+
+        TrackedRequest<Order> order = sendFillOrKill(trader, 90);
+
+        assertThat(awaitFilledQuantity(order)).isZero();
+        runUntilMillisAfter(night.getOpenTime(), 500);
+        assertThat(buy(trader, 100)).isEqualTo(90);
+    }
+
+    @Test
+    void survivorsFollowTheScheduleWhileASiteIsLostAndItsReplacementEndsNoLaterPosting() {
+        startCluster();
+        postOffer(connectDealer("a"), 900);
+        TrackedRequest<Order> dayOrder = simulation.awaitOutcome(connectTrader("b")
+                .send(id -> Order.buy(id, getInstrument(), 1, 10).withTimeInForce(TimeInForce.DAY)));
+        ShortNight night = loadNight(2, 2, 40);
+        destroySite("a");
+        runUntilMillisAfter(night.getPreOpenTime(), 200);
+        assertThat(dayOrder.getReason()).isEqualTo(Reason.HALTED);
+        postOffer(connectDealer("b"), 60);
+
+        simulation.awaitResult(simulation.getOperator("b").retireSite("a"));
+        simulation.replaceSite("a");
+        simulation.awaitResult(simulation.getOperator("b").joinSite("a"));
+        runForMillis(10_000);
+        SimulatedClient trader = connectTrader("a");
+        assertOrderIsRefused(trader);
+        postOffer(connectDealer("a"), 30);
+        runUntilMillisAfter(night.getOpenTime(), 500);
+
+        assertThat(buy(trader, 2000)).isEqualTo(90);
+    }
+
+    @Test
+    void siteThatRestartsOverTheOpenKeepsThePostingsOfThePreOpen() {
+        startCluster();
+        ShortNight night = loadNight(1, 1, 3);
+        runUntilMillisAfter(night.getPreOpenTime(), 200);
+        postOffer(connectDealer("c"), 90);
+        simulation.getNodes("c").forEach(SimulatedNode::kill);
+        runUntilMillisAfter(night.getOpenTime(), 3_000);
+
+        simulation.getNodes("c").forEach(SimulatedNode::start);
+        runForMillis(5_000);
+
+        assertThat(buy(connectTrader("c"), 100)).isEqualTo(90);
+        assertCloseCount(1);
     }
 
     @Test
