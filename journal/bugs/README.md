@@ -309,6 +309,7 @@
 - [A site whose disks are restored in turn stays rolled back](sites/rolling-restore-stays-rolled-back.md)
 - [A removed node that kept running hid a rollback](sites/running-node-hid-a-rollback.md)
 - [A site that was lost during its own retire command blocked every retirement](sites/site-lost-during-its-retire-command.md)
+- [A follower of the trades kept void trades across a restore](sites/trade-follower-passes-restore.md)
 - [A restored site sold its share twice](sites/undetected-site-rollback.md)
 - [A site that failed during a large order stopped one survivor from importing the other](sites/unfinished-match-blocks-a-survivor.md)
 

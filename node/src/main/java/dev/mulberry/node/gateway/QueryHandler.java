@@ -151,8 +151,7 @@ final class QueryHandler {
         Rejection rejection = RequestValidator.checkCursor(after);
         rejection = selectFirst(rejection, checkArgument("view", query.viewRaw(), 0, HistoryView.LIVE.value()));
         rejection = selectFirst(rejection, checkArgument("maxEventCount", query.maxEventCount(), 1, Long.MAX_VALUE));
-        if (query.shard() < channels.size()
-                && channels.get(query.shard()).getProgress().isLost(after)) {
+        if (isLost(query.shard(), after)) {
             rejection = selectFirst(rejection, ShardProgress.HISTORY_LOST);
         }
         Call call = new Call(
@@ -167,8 +166,9 @@ final class QueryHandler {
         rejection = selectFirst(
                 rejection, checkArgument("afterPosition", query.afterPosition(), 0, query.throughPosition()));
         Cursor through = Cursor.of(origin -> origin == query.origin() ? query.throughPosition() : LogPosition.START);
-        if (query.shard() < channels.size()
-                && channels.get(query.shard()).getProgress().isLost(through)) {
+        // A restore also voids stable events, so a follower's start can be lost while the end is not.
+        Cursor after = Cursor.of(origin -> origin == query.origin() ? query.afterPosition() : LogPosition.START);
+        if (isLost(query.shard(), after) || isLost(query.shard(), through)) {
             rejection = selectFirst(rejection, ShardProgress.HISTORY_LOST);
         }
         new Call(session, query, query.queryId(), Cursor.of(query::cursor).advanceTo(through))
@@ -215,6 +215,10 @@ final class QueryHandler {
         new Call(session, query, query.queryId(), new Cursor())
                 .routeToShard(
                         query.shard(), checkArgument("throughTimestamp", query.throughTimestamp(), 0, Long.MAX_VALUE));
+    }
+
+    private boolean isLost(int shard, Cursor cursor) {
+        return shard < channels.size() && channels.get(shard).getProgress().isLost(cursor);
     }
 
     private void sendInstruments(

@@ -5,7 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.Report;
+import dev.mulberry.client.model.ReportFilter;
 import dev.mulberry.client.session.LogQuery;
+import dev.mulberry.client.session.Queries;
+import dev.mulberry.client.session.Query;
+import dev.mulberry.client.session.ReportQueries;
+import dev.mulberry.client.session.ReportQueries.LogRange;
+import dev.mulberry.client.session.ReportQueries.TradePage;
 import dev.mulberry.client.session.ResumeToken;
 import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.engine.ShardEngine;
@@ -14,6 +20,7 @@ import dev.mulberry.node.backup.BackupVerifier;
 import dev.mulberry.node.backup.Manifest;
 import dev.mulberry.node.backup.ShardExecutor;
 import dev.mulberry.node.identity.SiteIdentity;
+import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
@@ -38,6 +45,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -93,6 +101,24 @@ class BackupScenarioTest extends OperatorScenario {
                 .filteredOn(report -> report.type() == ReportType.IN_DOUBT)
                 .extracting(Report::quantity)
                 .containsExactly(800L);
+    }
+
+    @Test
+    void readOfTradesThatContinuesBeyondTheBackupIsRefused() {
+        startCluster();
+        postOffer(connectDealer("a"), 900);
+        takeBackup(0);
+        long backupEnd = readEndOfSiteA(simulation.getCluster());
+        fillOrders(connectTrader("a"), 1);
+        runForMillis(500);
+        long lostEnd = readEndOfSiteA(simulation.getCluster());
+
+        Cluster restored = restoreVenue().getCluster();
+        long restoredEnd = readEndOfSiteA(restored);
+
+        assertThat(readTradesOfSiteA(restored, backupEnd, restoredEnd).trades()).isNotEmpty();
+        assertThatThrownBy(() -> readTradesOfSiteA(restored, lostEnd, restoredEnd))
+                .hasMessageContaining("HISTORY_LOST");
     }
 
     @Test
@@ -320,6 +346,25 @@ class BackupScenarioTest extends OperatorScenario {
                 .toList();
         return new RestoreChecker(
                 new Manifest(1, 3, List.of(new Manifest.ShardPart(0, 0, logs)), 0, new Manifest.Restore(0, 0, 0)));
+    }
+
+    private static long readEndOfSiteA(Cluster cluster) {
+        return runQuery(cluster, Queries.readDigest(0, 0)).cursor().getPosition(0);
+    }
+
+    private static TradePage readTradesOfSiteA(Cluster cluster, long afterPosition, long throughPosition) {
+        return runQuery(
+                cluster,
+                ReportQueries.readTrades(new LogRange(0, 0, afterPosition, throughPosition), 0, ReportFilter.ALL));
+    }
+
+    private static <T> T runQuery(Cluster cluster, Query<T> query) {
+        SessionDriver driver = new SessionDriver(cluster, 1, ReferenceData.INITIAL_OPERATOR_NAME, SessionListener.NONE);
+        CompletableFuture<T> result = driver.sendQuery(query);
+        assertThat(cluster.getScheduler().runUntil(result::isDone, Duration.ofSeconds(5)))
+                .isTrue();
+        driver.close();
+        return result.join();
     }
 
     private Manifest takeBackup(int site) {
