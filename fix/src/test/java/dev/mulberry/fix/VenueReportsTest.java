@@ -1,11 +1,13 @@
 package dev.mulberry.fix;
 
 import static dev.mulberry.fix.FixClient.getField;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.Session;
 import dev.mulberry.client.model.OpenRequest;
 import dev.mulberry.client.model.ReportFilter;
 import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.testbed.cluster.Fault;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -82,6 +84,30 @@ class VenueReportsTest extends SharedVenueFixture {
             viewer.expectMessage("35=AE|568=bond|54=2");
             viewer.expectMessage("35=AQ|750=1|748=2");
         }
+    }
+
+    @Test
+    void aPartitionedSiteMarksItsMassStatusAndCapturesOnlyStableDays() throws Exception {
+        String request = "568=day|569=0|580=1|75=" + getField(fill, 75);
+        venue.getCluster().applyFault(new Fault(Fault.Kind.PARTITION, "c"));
+        try {
+            dealer.expectNews("148=SITE_UNREACHABLE c");
+            dealer.sendMessage("AD", request);
+            assertThat(dealer.expectMessage("35=AQ|568=day|750=2")).contains("|58=NOT_CAUGHT_UP");
+            dealer.sendMessage("AF", "584=q|585=8");
+            dealer.expectMessage("35=8|150=I|14=30|151=2970|911=1|58=SITE_UNREACHABLE c");
+            dealer.sendMessage("AD", "568=past|569=0|580=1|75=20010101");
+            dealer.expectMessage("35=AQ|568=past|750=0");
+            dealer.expectMessage("35=AQ|568=past|750=1|748=0");
+        } finally {
+            venue.getCluster().applyFault(new Fault(Fault.Kind.HEAL, "c"));
+        }
+
+        do {
+            dealer.sendMessage("AD", request);
+        } while (getField(dealer.expectMessage("35=AQ|568=day"), 750).equals("2"));
+        dealer.expectMessage("35=AE|568=day|32=30|17=" + getField(fill, 17));
+        dealer.expectMessage("35=AQ|568=day|750=1|748=1");
     }
 
     @Test
