@@ -80,6 +80,13 @@ class SessionTest(unittest.TestCase):
         self.assertEqual(self.trader.resolve_request(self.bond, request_id), mulberry.Resolution(True, first.fills))
         self.assertFalse(self.trader.resolve_request(self.bond, self.trader.generate_request_id()).has_run)
 
+    def test_a_resend_that_cannot_be_sent_leaves_the_outcome_unknown(self) -> None:
+        request_id = self.trader.generate_request_id()
+        # The lookup of the symbol fails, as it does while the site is unavailable.
+        with self.assertRaises(mulberry.OutcomeUnknownError) as failure:
+            self.trader.submit(Order("MISSING", Side.BUY, 100, 7, request_id=request_id), resend=True).result()
+        self.assertEqual(failure.exception.request_id, request_id)
+
     def test_an_unread_stream_delays_no_request_and_resumes_at_another_site(self) -> None:
         order_count = 15_000
         with self.dealer.stream_fills() as stream:

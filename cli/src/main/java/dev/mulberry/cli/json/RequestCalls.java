@@ -42,12 +42,25 @@ final class RequestCalls {
 
     /** Returns the members {@code request_id}, and {@code result} or {@code error}. It blocks only to look up a new symbol. */
     CompletableFuture<ObjectNode> sendRequest(String method, Call call) {
-        Stage stage = call.getChoice("wait", List.of(Stage.values()), Stage.OUTCOME);
-        int timeoutMillis = call.getInt("timeout_ms", DEFAULT_TIMEOUT_MILLIS);
-        boolean isResend = call.getFlag("resend");
-        if (isResend && !call.hasMember("request_id")) {
+        if (!call.getFlag("resend")) {
+            return sendCopy(method, call, /* isResend= */ false);
+        }
+        if (!call.hasMember("request_id")) {
             throw new IllegalArgumentException("resend needs the request_id of the earlier copy");
         }
+        long requestId = call.getLong("request_id");
+        try {
+            return sendCopy(method, call, /* isResend= */ true);
+        } catch (IllegalArgumentException | CompletionException e) {
+            // This copy was not sent, but an earlier one may have run.
+            return CompletableFuture.completedFuture(
+                    Results.createObject().put("request_id", requestId).set("error", Results.describeError(e)));
+        }
+    }
+
+    private CompletableFuture<ObjectNode> sendCopy(String method, Call call, boolean isResend) {
+        Stage stage = call.getChoice("wait", List.of(Stage.values()), Stage.OUTCOME);
+        int timeoutMillis = call.getInt("timeout_ms", DEFAULT_TIMEOUT_MILLIS);
         Request request = createRequest(method, call);
         RequestHandle handle = isResend ? session.resend(request) : session.submit(request);
         return selectFuture(handle, stage)
