@@ -83,6 +83,7 @@
 - [Sessions stayed on a node that was cut off from its site](clients/session-on-isolated-node.md)
 - [A cancel's answer waits for a logon on saturated CPUs](clients/slow-logons-on-saturated-cpus.md)
 - [A listener that threw made orders trade twice](clients/throwing-listener.md)
+- [Python reported a resend that it could not send as rejected](clients/unsent-resend-reported-as-rejected.md)
 
 ## clocks
 
@@ -102,11 +103,13 @@
 - [A thousands separator, or a header below data rows, was misread](commands/csv-split-numbers.md)
 - [A sorted list of symbols lost the rows above its header](commands/csv-symbols-above-header.md)
 - [Damaged identifiers and rounded tick sizes loaded](commands/damaged-identifiers-became-instruments.md)
+- [`--date` selected a UTC day at a venue with another time zone](commands/date-ignored-the-schedules-zone.md)
 - [An export lacked events that were archived while it ran](commands/export-overtaken-by-retention.md)
 - [A pipe to head, and the audit of a trader's export, raised false alarms](commands/false-alarms-of-pipes-and-audits.md)
 - [Three outputs that contradicted another](commands/figures-that-contradicted-each-other.md)
 - [A follower continued its file against another history](commands/follower-of-another-history.md)
 - [A follower truncated an ordinary export](commands/follower-truncated-export.md)
+- [A firm's name could put a formula into a trade export](commands/formula-after-semicolon-in-firm.md)
 - [Commands resolved host names once](commands/host-names-resolved-once.md)
 - [`accounts load` set limits on the account `operator`](commands/load-limits-initial-operator.md)
 - [Numbers, headers, prices and dates in their usual forms were refused](commands/ordinary-input-was-refused.md)

@@ -653,6 +653,7 @@
       <field name="sellerAccountId" id="21" type="int32"/>
       <field name="sellerRequestId" id="22" type="int64"/>
     </group>
+    <data name="timeZone" id="23" type="varText" description="That of the venue's schedule, such as America/New_York. UTC without a schedule"/>
   </sbe:message>
 
   <!-- Client: lists a shard's live postings and waiting orders, of all sites. An operator or viewer sees all, another account its own. -->

@@ -1,11 +1,11 @@
 package dev.mulberry.cli;
 
 import dev.mulberry.client.model.ReportFilter;
+import dev.mulberry.client.report.Reports;
 import dev.mulberry.client.report.TradeSelection;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -21,22 +21,26 @@ final class DateOptions {
     @Option(
             names = "--time-zone",
             paramLabel = "ZONE",
-            description = "The zone of --date, such as America/New_York. Default: UTC.")
+            description =
+                    "The zone of --date, such as America/New_York. Default: that of the venue's schedule, else UTC.")
     private @Nullable String zoneName;
 
-    TradeSelection createSelection(ReportFilter filter) {
+    TradeSelection createSelection(Reports reports, ReportFilter filter) {
         TradeSelection selection = TradeSelection.ALL.withFilter(filter);
         if (date == null && zoneName != null) {
             throw new IllegalArgumentException(
                     "--time-zone has no effect without --date; times are always written in UTC");
         }
-        ZoneId zone = parseZone();
-        return date == null ? selection : selection.withDate(parseDate(date, zone), zone);
+        if (date == null) {
+            return selection;
+        }
+        ZoneId zone = zoneName == null ? reports.readTimeZone(filter).join() : parseZone(zoneName);
+        return selection.withDate(parseDate(date, zone), zone);
     }
 
-    private ZoneId parseZone() {
+    private static ZoneId parseZone(String zoneName) {
         try {
-            return zoneName == null ? ZoneOffset.UTC : ZoneId.of(zoneName);
+            return ZoneId.of(zoneName);
         } catch (DateTimeException e) {
             throw new IllegalArgumentException(
                     "--time-zone '" + zoneName + "' is not a zone such as America/New_York or -05:00", e);

@@ -25,7 +25,7 @@ final class PositionsCommand extends ReportCommand {
 
     @Override
     int runSession(Session session) {
-        TradeSelection selection = dateOptions.createSelection(createFilter(session));
+        TradeSelection selection = dateOptions.createSelection(session.getReports(), createFilter(session));
         Positions positions = new Positions(selection.filter(), grouping);
         try {
             TradeReader reader = session.getReports().readLiveTrades(selection).join();

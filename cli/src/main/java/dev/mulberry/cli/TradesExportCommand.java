@@ -61,12 +61,13 @@ final class TradesExportCommand extends ReportCommand {
             throw new IllegalArgumentException("--follow cannot be combined with --partial");
         }
         TradeFile file = new TradeFile(outputFile);
-        TradeSelection selection = dateOptions.createSelection(createFilter(session));
+        ReportFilter filter = createFilter(session);
         try {
             if (follow) {
-                followTrades(session, selection, file);
+                followTrades(session, filter, file);
                 return ExitCode.OK;
             }
+            TradeSelection selection = dateOptions.createSelection(session.getReports(), filter);
             long tradeCount = file.writeTrades(() -> openReader(session, selection));
             Table result = new Table("file", "trades", "complete_through");
             result.addRow(
@@ -114,11 +115,12 @@ final class TradesExportCommand extends ReportCommand {
         return reader;
     }
 
-    private void followTrades(Session session, TradeSelection selection, TradeFile rows)
+    private void followTrades(Session session, ReportFilter filter, TradeFile rows)
             throws IOException, InterruptedException {
         Reports reports = session.getReports();
-        FollowSteps.repeatUntilAvailable(
-                () -> reports.validateFilter(selection.filter()).get(), this::printNote);
+        FollowSteps.repeatUntilAvailable(() -> reports.validateFilter(filter).get(), this::printNote);
+        TradeSelection selection =
+                FollowSteps.repeatUntilAvailable(() -> dateOptions.createSelection(reports, filter), this::printNote);
         EventToken beginning = EventToken.ofBeginning(session.getLogon().shardCount());
         try (FollowedFile file =
                 FollowedFile.open(outputFile, formatSelection(session, selection), beginning, rows.formatHeader())) {

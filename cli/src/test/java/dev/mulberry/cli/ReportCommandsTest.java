@@ -9,7 +9,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -46,7 +48,8 @@ class ReportCommandsTest {
         cluster.waitUntilReady(Duration.ofMinutes(2));
         commands = new ClusterCommands(cluster);
         Files.writeString(directory.resolve("secret"), SECRET);
-        commands.repeatUntilSuccessful("instruments load " + writeFile("symbol\nTRADED\nLISTED\nFOLLOWED\nSPLIT\n"));
+        commands.repeatUntilSuccessful(
+                "instruments load " + writeFile("symbol\nTRADED\nLISTED\nFOLLOWED\nSPLIT\nZONED\n"));
         commands.repeatUntilSuccessful("accounts load " + writeFile("""
                 account,role,secret,firm
                 bank,dealer,%1$s,"Crédit Nord, S.A."
@@ -104,6 +107,35 @@ class ReportCommandsTest {
     }
 
     @Test
+    void aDateIsADayOfTheSchedulesTimeZoneForEveryRole() throws Exception {
+        runAs("bank", "post ZONED --side sell --price 1 --quantity 900 --request-id 31");
+        runAs("fund-2", "order ZONED --side buy --price 1 --quantity 5");
+        List<String> rows = exportTrades("auditor", "--instrument ZONED");
+        Instant tradeTime = Instant.parse(rows.getFirst().split(",", -1)[1]);
+        LocalDate utcDate = LocalDate.ofInstant(tradeTime, ZoneOffset.UTC);
+        // 12 hours behind or 14 hours ahead of UTC, so that the trade has another date there.
+        ZoneId zone = ZoneId.of(tradeTime.atZone(ZoneOffset.UTC).getHour() < 11 ? "Etc/GMT+12" : "Pacific/Kiritimati");
+        String localDay = "--instrument ZONED --date " + LocalDate.ofInstant(tradeTime, zone);
+        String utcDay = "--instrument ZONED --date " + utcDate;
+        Path schedule = Files.writeString(
+                directory.resolve("schedule.toml"), "time_zone = '" + zone + "'\nopen = '08:00'\nclose = '17:00'\n");
+
+        commands.repeatUntilSuccessful("schedule load " + schedule);
+        try {
+            assertThat(exportTrades("auditor", localDay)).isEqualTo(rows);
+            assertThat(exportTrades("auditor", utcDay)).isEmpty();
+            assertThat(exportTrades("auditor", utcDay + " --time-zone UTC")).isEqualTo(rows);
+            assertThat(exportTrades("fund-2", localDay + " --site c")).hasSize(1);
+            assertThat(runAs("bank", "positions --json " + localDay)).contains("\"sold\":5");
+            assertThat(runAs("auditor", "schedule show --json")).contains("local_time");
+        } finally {
+            commands.repeatUntilSuccessful("schedule clear");
+            commands.repeatUntilSuccessful("resume --all");
+        }
+        assertThat(exportTrades("auditor", utcDay)).isEqualTo(rows);
+    }
+
+    @Test
     void anOperatorListsAndCancelsRequestsOfOtherSites() {
         runAs("bank", "post LISTED --side sell --price 101 --quantity 90 --request-id 11 --site b");
         runAs("bank", "post LISTED --side sell --price 102 --quantity 90 --request-id 12 --site b");
@@ -140,11 +172,14 @@ class ReportCommandsTest {
         for (String change : List.of(
                 "halt --all",
                 "close",
+                "pre-open",
+                "schedule clear",
                 "accounts disable bank",
                 "policy park_percent=0",
                 "instruments load " + writeFile("symbol\nNEW\n"))) {
             commands.assertFails(change + formatLogon("auditor"), "NOT_PERMITTED");
         }
+        commands.assertFails("backup " + directory.resolve("backup") + formatLogon("auditor"), "only an operator");
         commands.assertFails("order TRADED --side buy --price 1 --quantity 1" + formatLogon("auditor"), "cannot trade");
     }
 
@@ -166,6 +201,8 @@ class ReportCommandsTest {
                 "accounts load " + writeFile("account,role,firm\nauditor,viewer,Acme"), "its firm must be empty");
         commands.assertFails(
                 "accounts load " + writeFile("account,role,firm\nsolo,trader,=1+1"), "starts with a letter or digit");
+        commands.assertFails(
+                "accounts load " + writeFile("account,role,firm\nsolo,trader,Acme;+SUM(1);Ltd"), "other than ';'");
     }
 
     @Test

@@ -17,6 +17,7 @@ import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -121,7 +122,12 @@ public final class Reports {
 
     /** Fails with {@code INVALID_ARGUMENT} or {@code NOT_PERMITTED} if a read with {@code filter} would, once it has a trade to examine. */
     public CompletableFuture<Void> validateFilter(ReportFilter filter) {
-        return probeShard(filter.listShards(shardCount).get(0), filter).thenApply(probe -> null);
+        return probeFirstShard(filter).thenApply(probe -> null);
+    }
+
+    /** Returns the time zone of the venue's schedule, or UTC without one. It asks only a shard that {@code filter} selects. */
+    public CompletableFuture<ZoneId> readTimeZone(ReportFilter filter) {
+        return probeFirstShard(filter).thenApply(probe -> ZoneId.of(probe.timeZoneId()));
     }
 
     /** Cancels a posting or order of {@code account}, which gets reports with the request id 0. Only an operator may. */
@@ -131,6 +137,10 @@ public final class Reports {
 
     private CompletableFuture<List<TradePage>> probeShards(TradeSelection selection) {
         return queryShards(selection.filter(), shard -> probeShard(shard, selection.filter()));
+    }
+
+    private CompletableFuture<TradePage> probeFirstShard(ReportFilter filter) {
+        return probeShard(filter.listShards(shardCount).get(0), filter);
     }
 
     private CompletableFuture<TradePage> probeShard(int shard, ReportFilter filter) {

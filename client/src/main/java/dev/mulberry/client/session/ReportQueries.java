@@ -41,9 +41,15 @@ public final class ReportQueries {
      * @param remainder the part of the range that follows {@code trades}
      * @param end the end of each origin log at the answering site
      * @param timestamp the present, which no event up to {@code end} exceeds
+     * @param timeZoneId the time zone of the venue's schedule, or {@code UTC}
      */
     public record TradePage(
-            List<Trade> trades, LogRange remainder, Cursor end, long timestamp, int unreachableSiteMask) {}
+            List<Trade> trades,
+            LogRange remainder,
+            Cursor end,
+            long timestamp,
+            int unreachableSiteMask,
+            String timeZoneId) {}
 
     private ReportQueries() {}
 
@@ -92,7 +98,8 @@ public final class ReportQueries {
                                 remainder,
                                 observeCursor(cursors, page::cursor),
                                 page.timestamp(),
-                                page.unreachableSiteMask()));
+                                page.unreachableSiteMask(),
+                                page.timeZone()));
             }
         };
     }

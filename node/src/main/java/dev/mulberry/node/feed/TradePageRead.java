@@ -6,6 +6,7 @@ import dev.mulberry.engine.event.EventCodec;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.reference.Account;
+import dev.mulberry.node.reference.ScheduleState;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.LogPosition;
@@ -206,6 +207,11 @@ final class TradePageRead {
                         parties.next().accountId(id).accountName(account).firmName(firm));
         TradePageEncoder.TradesEncoder rows = page.tradesCount(fillCount);
         fills.subList(0, fillCount).forEach(fill -> encodeTrade(rows.next(), scope, view, fill));
+        ScheduleState scheduleState = scope.referenceData().getScheduleState();
+        page.timeZone(
+                scheduleState == null
+                        ? "UTC"
+                        : scheduleState.schedule().timeZone().getId());
         frames.endFrame(page);
         return frames;
     }

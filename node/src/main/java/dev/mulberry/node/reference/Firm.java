@@ -13,14 +13,17 @@ public record Firm(int id, String name) {
     public static final Firm NONE = new Firm(0, "");
 
     private static final int MAX_NAME_BYTES = 64;
-    private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}]( ?[\\p{L}\\p{M}\\p{N}\\p{P}+])*");
+
+    /** A spreadsheet whose separator is the semicolon would start a cell after one, and evaluate it. */
+    private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}]( ?[\\p{L}\\p{M}\\p{N}\\p{P}+&&[^;]])*");
 
     /** Returns {@code name}, or throws {@link IllegalArgumentException} if no firm may have it. */
     public static String requireValidName(String name) {
         if (name.getBytes(UTF_8).length > MAX_NAME_BYTES || !NAME.matcher(name).matches()) {
             throw new IllegalArgumentException(
                     "a firm's name starts with a letter or digit, continues with letters, digits,"
-                            + " punctuation and single spaces, and has at most " + MAX_NAME_BYTES + " bytes in UTF-8");
+                            + " single spaces and punctuation other than ';', and has at most " + MAX_NAME_BYTES
+                            + " bytes in UTF-8");
         }
         return name;
     }
