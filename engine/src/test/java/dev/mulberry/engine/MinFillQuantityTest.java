@@ -83,6 +83,27 @@ class MinFillQuantityTest extends ThreeSiteFixture {
     }
 
     @Test
+    void frozenReserveWaitsForTheSuccessorOfARetiringHome() {
+        offerEverywhere(a, 60_000);
+        assertThat(b.getQuota(1).reserves().get(b.site)).isPositive();
+        venue.setCut(a.site, b.site, true);
+        a.amend(2, 1, UNCHANGED, 42_000);
+        venue.advance(TestVenue.ONE_WAY_MILLIS + TestVenue.TICK_MILLIS);
+        venue.setIsolated(a.site, true);
+        venue.setCut(b.site, c.site, true);
+
+        retireSite(a, b);
+        assertThat(b.findAnswerTypes(2)).containsExactly(EventType.REDUCTION_STARTED);
+        assertThat(b.engine.getNextDeadlineNanos()).isGreaterThan(b.nowNanos);
+        venue.setCut(b.site, c.site, false);
+        venue.advancePastTimeouts();
+
+        assertThat(b.findEvents(EventType.AMENDED))
+                .extracting(amended -> amended.get(EventField.QUANTITY))
+                .containsExactly(42_000L);
+    }
+
+    @Test
     void smallIncreaseNeedsAShareAtTheHome() {
         disableParking();
         offerEverywhere(a, 3000);

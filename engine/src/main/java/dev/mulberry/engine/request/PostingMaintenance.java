@@ -119,6 +119,10 @@ final class PostingMaintenance {
     /** Puts this site's quota of a frozen posting where the home can retire it; see {@link Amends}. */
     private void releaseFrozenQuota(int posting) {
         int recipient = escrow.getMinFillQuantity(posting) > 0 ? postings.getHome(posting) : localSite;
+        if (recipient != localSite && !state.membership().isActive(recipient)) {
+            // The scan that follows the home's retirement reviews the posting with its new home.
+            return;
+        }
         if (escrow.getReleasableReserve(posting) > 0 && mover.releaseReserve(posting, recipient, Long.MAX_VALUE) == 0) {
             awaitUsableReserve();
         }

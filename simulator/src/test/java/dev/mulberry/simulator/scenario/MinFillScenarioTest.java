@@ -68,6 +68,18 @@ class MinFillScenarioTest extends Scenario {
     }
 
     @Test
+    void reductionThatWouldLeaveASmallRemainderIsRejected() {
+        assertThat(buy(connectTrader("b"), 100)).isEqualTo(100);
+
+        TrackedRequest<Amend> amend = dealer.send(id ->
+                new Amend(id, getInstrument(), offer.getRequest().requestId(), Protocol.UNCHANGED, 100 + MIN_FILL - 1));
+
+        assertThat(simulation.awaitOutcome(amend).getReason()).isEqualTo(Reason.INVALID_QUANTITY);
+        runForMillis(1_000);
+        assertThat(buy(connectTrader("c"), 900)).isEqualTo(800);
+    }
+
+    @Test
     void reductionCompletesAfterASiteIsRetired() {
         long lostShare = readQuota("c").shares().get(2);
         destroySite("c");
