@@ -205,12 +205,15 @@
 - [Emptied shards blocked other dealers](matching/emptied-shards.md)
 - [A queued order filled long after its quota wait](matching/fill-after-quota-wait.md)
 - [Postings filled after their suspension timeout](matching/fill-after-suspension-timeout.md)
+- [A shard scanned its postings without end while a home was being retired](matching/frozen-reserve-rescans-without-end.md)
 - [A late order expired with a reason that was not true](matching/late-expiry-reason.md)
 - [A reduction that became final made a stale amend run](matching/late-reduction-lowers-amend-id.md)
 - [After a resume, a new order overtook a resting one](matching/new-order-overtakes-after-resume.md)
 - [Just after a fence or a retirement, an order missed a better price](matching/order-misses-reclaimed-quota.md)
 - [An order was refused for the sake of a queued order with a lower limit](matching/order-refused-behind-lower-limit.md)
+- [An order was refused for another site's order that had already ended](matching/order-yields-to-ended-order.md)
 - [An order's remainder expired without its quota wait](matching/remainder-expired-without-waiting.md)
+- [A few small orders made the next block split](matching/small-orders-disable-whole-fills.md)
 - [Orders that could never trade kept quota at their site](matching/untradable-demand.md)
 - [Unfillable orders hid an older order from the granter](matching/withholding-behind-unfillable-orders.md)
 - [A site gave away the quota that its older order needed](matching/withholding-by-price.md)

@@ -18,7 +18,7 @@ each change of the book repeats it. A third site that sees the best posting sold
 |---|---|
 | A bound of 0 for queued orders | It fixes the price but not the split, and does nothing for an order that two shares cover |
 | Requests that name postings | Three simultaneous orders all name the best one, and the losers need a second round trip |
-| Claims in every book | Not built. In a busy book the peers sell the claimed postings first, which is what the [discount](rebalancing.md) exists for |
+| Claims in every book | Not built. In a busy book the peers sell the claimed postings first, which is what the [discount](rebalancing.md) exists for. An order that exceeds their demand [does claim](../bugs/matching/small-orders-disable-whole-fills.md) |
 
 | `lists`, 2,000 orders/s, 60 s | Fills per order | Price, basis points | Local fills % | Queued order, p99 ms |
 |---|---|---|---|---|

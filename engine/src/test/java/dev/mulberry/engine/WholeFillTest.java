@@ -135,6 +135,62 @@ class WholeFillTest extends ThreeSiteFixture {
         assertThat(b.findLastAnswer(orderId).getReason()).isEqualTo(Reason.NO_LOCAL_QUOTA);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void blockAfterABurstOfSmallOrdersGetsOneFill(boolean isBurstFromAllSites) {
+        for (int count = 0; count < 3; count++) {
+            buy(c, TimeInForce.IOC, 100);
+        }
+        venue.advancePastTimeouts();
+        for (int count = 0; count < 12; count++) {
+            buy(isBurstFromAllSites ? venue.getSite(count % 3) : b, TimeInForce.IOC, 100);
+            venue.advance(TestVenue.ONE_WAY_MILLIS);
+        }
+
+        long orderId = buy(b, TimeInForce.IOC, 3_000_000);
+        venue.advance(TestVenue.ROUND_TRIP_MILLIS);
+
+        assertThat(listFills(b, orderId)).containsExactly(new Fill(BEST, 3_000_000));
+    }
+
+    @Test
+    void orderDoesNotYieldToAClaimWhoseOrderHasJustExpired() {
+        long endedId = buy(a, TimeInForce.IOC, 3 * POSTED);
+        venue.advance(TestVenue.ROUND_TRIP_MILLIS + 2 * TestVenue.TICK_MILLIS);
+        assertThat(a.findLastAnswer(endedId).getType()).isEqualTo(EventType.ORDER_EXPIRED);
+        b.offer(3, BEST, POSTED, 0);
+        b.runDueWork();
+
+        long orderId = buy(b, TimeInForce.IOC, POSTED);
+        venue.advancePastTimeouts();
+
+        assertThat(listFills(b, orderId)).containsExactly(new Fill(BEST, POSTED));
+    }
+
+    @Test
+    void orderDoesNotYieldToAClaimWhoseOrderWasJustCancelled() {
+        long cancelledId = buy(a, TimeInForce.DAY, 2 * POSTED);
+        venue.advance(TestVenue.ONE_WAY_MILLIS + TestVenue.TICK_MILLIS);
+        a.cancel(TRADER, ++lastId, cancelledId);
+
+        long orderId = buy(b, TimeInForce.FOK, POSTED);
+        venue.advancePastTimeouts();
+
+        assertThat(listFills(b, orderId)).containsExactly(new Fill(BEST, POSTED));
+    }
+
+    @Test
+    void orderThatFollowsALiveClaimExpiresAfterOneRoundTrip() {
+        long olderId = buy(a, TimeInForce.FOK, 2 * POSTED);
+        venue.advance(TestVenue.ONE_WAY_MILLIS + TestVenue.TICK_MILLIS);
+
+        long orderId = buy(b, TimeInForce.FOK, POSTED);
+        venue.advance(TestVenue.ROUND_TRIP_MILLIS + 2 * TestVenue.TICK_MILLIS);
+
+        assertThat(a.sumFills(olderId)).isEqualTo(2 * POSTED);
+        assertThat(b.findAnswerTypes(orderId)).containsExactly(EventType.ORDER_QUEUED, EventType.ORDER_EXPIRED);
+    }
+
     private void selectPolicy(int disabledFeatures) {
         venue.getSites()
                 .forEach(site -> site.commit(

@@ -64,7 +64,7 @@ public final class BlockMatcher {
     /** Matches an order whose quota wait has not ended. {@code row} is {@code NO_ROW} for a new one. */
     public Result matchOrder(Order order, int row) {
         int book = order.getBook();
-        if (!policies.allowsClaims(book)
+        if (!policies.allowsClaims(book, order.getFilled() + order.getRemaining())
                 || (row == NO_ROW && isCoveredByBestPosting(order))
                 || !canClaim(order)
                 || !loadEarlierClaims(order, row)) {

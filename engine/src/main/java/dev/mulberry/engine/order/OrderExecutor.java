@@ -217,7 +217,8 @@ final class OrderExecutor {
         if (!order.isDay() && matcher.isFillable(order, Matcher.MAX_FILLS_TO_MINIMUM)) {
             return matchSharesAndPlan(order, row, mayWait, quantityAhead, discount);
         }
-        return Outcome.UNOBTAINABLE;
+        // A peer's order may have ended since its claim, and this site can know that only after a delay.
+        return row == NO_ROW && claims.hasRemoteClaims(order.getBook()) ? Outcome.CLAIM_PLANNED : Outcome.UNOBTAINABLE;
     }
 
     private Outcome matchSharesAndPlan(Order order, int row, boolean mayWait, long quantityAhead, Discount discount) {

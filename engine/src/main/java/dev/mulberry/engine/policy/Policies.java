@@ -47,23 +47,22 @@ public final class Policies {
         return orderSizes;
     }
 
-    /** Returns whether the book's orders may claim fills. Where a peer is likely to sell first, those fills would not last. */
-    public boolean allowsClaims(int book) {
+    /**
+     * Returns whether an order for {@code quantity} in total may claim fills. It may not if the peers' orders are expected to ask for that much
+     * before a claim reaches them, because the claimed fills would then be gone.
+     */
+    public boolean allowsClaims(int book, long quantity) {
         int localSite = state.getLocalSite();
         return ForecastFeature.WHOLE_FILLS.isEnabled(state.controls(), CLAIM_RULES_VERSION)
                 && forecastPolicy.allowsGathering()
-                && !(forecast.isBusy(book)
-                        && (expectsOrders(book, Sites.getFirstPeer(localSite))
-                                || expectsOrders(book, Sites.getSecondPeer(localSite))));
+                && forecastPolicy.estimateSales(book, Sites.getFirstPeer(localSite), Discount.DEMAND)
+                                + forecastPolicy.estimateSales(book, Sites.getSecondPeer(localSite), Discount.DEMAND)
+                        < quantity;
     }
 
     /** Returns whether an order of {@code quantity} waits for whole fills even if several local ones would cover it. */
     public boolean isBlock(int book, long quantity) {
         return orderSizes.expectsLargeOrders(book) || orderSizes.isBlock(book, quantity);
-    }
-
-    private boolean expectsOrders(int book, int peer) {
-        return forecast.getOrderCount(book, peer) >= 1;
     }
 
     /**
