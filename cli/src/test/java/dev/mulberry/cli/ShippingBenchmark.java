@@ -5,13 +5,11 @@ import dev.mulberry.client.model.Report;
 import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.node.runtime.Address;
-import dev.mulberry.node.runtime.Loop;
-import dev.mulberry.node.runtime.MessageHeaders;
 import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.node.shard.Shard;
-import dev.mulberry.node.shard.ShardService;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.simulator.check.OperatorCommands;
+import dev.mulberry.simulator.check.ShardObserver;
 import dev.mulberry.simulator.runtime.Cluster;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Message;
@@ -148,21 +146,11 @@ final class ShippingBenchmark {
                 nanos.getValueAtPercentile(99) / 1e6);
     }
 
-    private final class EventCounter implements ShardService {
+    private final class EventCounter implements ShardObserver {
         private final Shard shard;
 
         EventCounter(Shard shard) {
             this.shard = shard;
-        }
-
-        @Override
-        public int getSchemaId() {
-            return MessageHeaders.NO_SCHEMA;
-        }
-
-        @Override
-        public long poll(long nowNanos) {
-            return Loop.NO_DEADLINE;
         }
 
         @Override

@@ -10,7 +10,6 @@ import dev.mulberry.engine.event.EventCodec;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.node.runtime.Loop;
-import dev.mulberry.node.runtime.MessageHeaders;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shard.Shard;
@@ -169,7 +168,7 @@ public final class Checkers {
         return Integer.highestOneBit(settings.nodeSettings().scaleSize(productionCount, 128));
     }
 
-    private final class ReplicaObserver implements ShardService {
+    private final class ReplicaObserver implements ShardObserver {
         private final Shard shard;
         private final List<CommittedEvent> postingsImportedInEntry = new ArrayList<>();
 
@@ -216,11 +215,6 @@ public final class Checkers {
                     shard.getShardId(),
                     "term",
                     shard.getRaftGroup().getTerm());
-        }
-
-        @Override
-        public int getSchemaId() {
-            return MessageHeaders.NO_SCHEMA;
         }
 
         @Override

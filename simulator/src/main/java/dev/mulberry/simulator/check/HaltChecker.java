@@ -8,7 +8,6 @@ import dev.mulberry.node.control.ControlLoop;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Loop;
-import dev.mulberry.node.runtime.MessageHeaders;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.node.shard.ShardService;
@@ -59,12 +58,7 @@ public final class HaltChecker {
         SiteRecord record = getRecord(site);
         record.highestVersion = 0;
         record.haltedSinceNanos = NOT_HALTED;
-        return new ShardService() {
-            @Override
-            public int getSchemaId() {
-                return MessageHeaders.NO_SCHEMA;
-            }
-
+        return new ShardObserver() {
             @Override
             public long poll(long nowNanos) {
                 recordReferenceData(site, shard.getNodeContext().getReferenceData());

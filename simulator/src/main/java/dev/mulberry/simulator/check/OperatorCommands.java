@@ -4,7 +4,6 @@ import dev.mulberry.node.reference.Account;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.reference.RestrictionVersion;
 import dev.mulberry.node.runtime.Loop;
-import dev.mulberry.node.runtime.MessageHeaders;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.node.shard.ShardService;
@@ -63,13 +62,8 @@ public final class OperatorCommands {
 
     /** Records each version on which a shard can act. Its node can lose power before the shard applies any event. */
     public ShardService createReplicaObserver(Shard shard) {
-        return new ShardService() {
+        return new ShardObserver() {
             private long recordedVersion;
-
-            @Override
-            public int getSchemaId() {
-                return MessageHeaders.NO_SCHEMA;
-            }
 
             @Override
             public long poll(long nowNanos) {

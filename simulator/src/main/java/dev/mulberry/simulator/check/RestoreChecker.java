@@ -7,8 +7,6 @@ import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.backup.Manifest;
-import dev.mulberry.node.runtime.Loop;
-import dev.mulberry.node.runtime.MessageHeaders;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.node.shard.ShardService;
 import dev.mulberry.protocol.Protocol;
@@ -65,17 +63,7 @@ public final class RestoreChecker {
 
     /** Sees the events that follow the restore. */
     public ShardService createReplicaObserver(Shard shard) {
-        return new ShardService() {
-            @Override
-            public int getSchemaId() {
-                return MessageHeaders.NO_SCHEMA;
-            }
-
-            @Override
-            public long poll(long nowNanos) {
-                return Loop.NO_DEADLINE;
-            }
-
+        return new ShardObserver() {
             @Override
             public void onEvent(int origin, long index, long runningHash, Event event) {
                 if (index > getEnd(new LogKey(shard.getShardId(), origin)).index()) {
