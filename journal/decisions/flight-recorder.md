@@ -28,8 +28,28 @@ loop's own sleeps are subtracted from the switches. What remains without a switc
 **Cost.** In a loop that did nothing else, an iteration without a reading took 7 ns, and a reading 3.0 to 3.4 µs of thread CPU time. That is 0.16% of a loop, or
 0.2 µs per request over 27 loops at the peak. It was not compared on a cluster, whose runs differ by more.
 
+## Validation
+
+One site of three nodes took 2,000 orders/s with `log_io_uring = false`, at a steal of 0.05 cores. Each delay was planted twice: threads were stopped with
+`ptrace`, and the process with `SIGSTOP`. The table has every fill over 20 ms that was sent during a planted delay.
+
+| Planted | Fills | Attributed to the planted thread | State |
+|---|---|---|---|
+| A gateway loop stops for 100 ms | 108 | All | `blocked` |
+| A shard loop stops for 60 ms | 48 | All | 38% `blocked`, 62% `host` |
+| Two log writers stop for 100 ms | 320 | All | `log_write` |
+| One log writer stops | 0 | | |
+| The generator's loops stop for 100 ms | 333 | All | 54% `blocked`, 46% `host` |
+| A node's process stops for 60 ms | 81 | All | 67% `blocked`, 33% `host` |
+| A real-time process takes a gateway's CPU for 90 ms | 95 | All | `run_queue` |
+| Nothing | 0 | | |
+
+The thread is reliable, but `host` can be wrong: every wait over 8 µs counts as a sleep, and one that made no context switch hides a real one. Compare it with
+`host_steal_cores`. Collector pauses and page faults were not planted. At the peak, 0 to 6.5% of the fills over 5 ms were unattributed in ten runs, most where a ring had wrapped.
+
 ## What went wrong
 
+- Stopping two log writer threads first gave `stage:commit` without a thread, because a write was timed from its start. The wait for that thread is now recorded too.
 - The first version attributed every fill. After an overloaded run, with two million fills of 400 ms, it had not finished when the run was ended two minutes later. The work
   grows with the sum of the latencies, so beyond 5,000 s the fills are sampled, and `sample_interval` says so.
 - Rings of 131,072 entries held only 6 to 12 s on a host whose median commit was over the threshold of 2 ms. They are now up to four times as large.

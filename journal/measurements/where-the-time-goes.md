@@ -69,12 +69,47 @@ The typical fill is four to seven times the limit, and the p99 over ten times. T
 queued behind other work on a loop that had no idle time. Steal decided only the slowest fills of run 3, where 40% of their time was
 the host's. The rings of entries had wrapped, so the first 8 to 14 s of each run have causes but few stages.
 
+## During the speed work
+
+"Early" has loops that sleep and followers on the apply thread. Its generator took every request for a resend, which cost it about 5 µs.
+"Late" is main an hour later; two of its columns also have the loop priority that is described below. **Every late run is invalid**, because the host was contended. They show what
+steal does, not what the changes gained. Three more runs are left out of the table: an early one with a steal of 1.20 and a p99 of 40.6 ms, and late ones with 2.44 and 113 ms, and 10.3 and 358 ms.
+
+| | Early 1 | Early 2 | Late, priority | Late, priority | Late |
+|---|---|---|---|---|---|
+| Steal, cores | 0.04 | 0.23 | 5.71 | 7.81 | 8.11 |
+| Limit: the probe's p50 / p99, ms | 0.69 / 1.22 | 0.81 / 1.89 | 1.73 / 5.57 | 1.21 / 3.69 | |
+| Fill p50 / p99, ms | 4.03 / 11.2 | 4.93 / 12.6 | 27.5 / 145 | 38.3 / 147 | 42.9 / 153 |
+| Fills over 5 ms | 20% | 41% | 90% | 99% | 99% |
+| Computing / sending / idle, µs per request | 82 / 57 / 10 | 83 / 56 / 10 | 69 / 46 / 15 | 67 / 44 / 13 | 65 / 45 / 12 |
+| The busiest shard loop / gateway loop | 90 / 80% | 93 / 80% | 87 / 72% | 86 / 69% | 83 / 71% |
+| Typical: proposal wait / commit / log write, mean ms | 0.44 / 2.01 / 0.55 | 0.64 / 2.53 / 0.65 | 1.55 / 6.43 / 1.58 | 2.60 / 10.3 / 2.70 | 2.77 / 10.8 / 2.77 |
+| **The slowest 1%, mean ms** | 21.7 | 15.8 | 157 | 150 | 162 |
+| Generator lag and the way to the gateway | 6.7 | 0.5 | 52 | 40 | 58 |
+| To the proposal | 1.8 | 1.8 | 17 | 13 | 13 |
+| Commit and apply | 5.7 | 6.4 | 33 | 41 | 27 |
+| To the report and the client | 1.2 | 0.9 | 52 | 54 | 62 |
+| Not divided | 6.3 | 6.2 | 2 | 2 | 2 |
+| **Main cause of the fills over 5 ms** | | | | | |
+| The leader / gateway / generator was computing | 82 / 8 / 2% | 73 / 9 / 1% | 45 / 9 / 21% | 30 / 12 / 31% | 30 / 11 / 31% |
+| The host | under 1% | under 1% | 19% | 24% | 25% |
+| A log write | 2% | 4% | 2% | 1% | 1% |
+| Unattributed | 1.7% | 6.5% | 0.0% | 0.0% | 0.0% |
+
+What stands in the way is CPU time. With little steal the host alone leaves at most 0.01% of orders over 5 ms, and the hot leader's loop causes three quarters of ours, in iterations
+of 2 to 7 ms. With steal the loops get less CPU time, fall behind, and the backlog then appears as computing too.
+
+**The first second** had a p99 of 12 to 66 ms in the six runs before these late ones, against 6 to 20 ms in most other seconds. The worst values came with the run-queue stalls below.
+In one late run with a log of deoptimizations, nine nodes discarded 14 compiled methods in that second and then about 3 per second, and had no safepoint.
+The 24 to 39 elections of each run were all planned leadership transfers. A transfer's wait would appear as `stage:to_proposal`, which was never among the main causes.
+
 ## The stalls
 
-**A kernel thread on a loop's CPU: 25 to 101 ms.** In five of six runs, one loop had long stalls in its run queue, about 1.04 s apart, and
-no other loop had them. Most fell into the first four seconds. This VM's kernel runs a memory monitor, `kdamond`, which on the development
+**Another thread on a loop's CPU: 25 to 101 ms.** In five of the first six runs, one generator loop had repeated stalls in its run queue, a multiple of about 1.04 s apart.
+In one of them a shard loop had them too. Most fell into the first four seconds. This VM's kernel runs a memory monitor, `kdamond`, which on the development
 machine woke about once a second, always on the same CPU, and ran for up to 11 ms. A pinned loop cannot move away, and with equal weights gets half of its CPU. A loop
-that is 94% busy then falls behind for the whole time.
+that is 94% busy then falls behind for the whole time. The period fits, but the thread was not identified on the benchmark's host; `kernel_thread_cores` was added for that,
+and in the late runs did not show it. Giving pinned loops nice −20 and the shortest time slice was tried and dropped: two of three runs with it still had run-queue stalls of 62 to 72 ms.
 
 **The end of the warm-up: 0.9 to 3.2 s.** In a run with 6 cores of steal, all nine nodes reached `max_warm_up_seconds` and reported ready. Their throwaway
 clusters went on, now confined to the four shared CPUs, and stopped up to 42 s later. The two nodes whose warm-up ended 1.6 and 5.9 s after the open had
