@@ -5,6 +5,7 @@ import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Request;
+import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -16,12 +17,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a copy of each cancel that the session's site leaves unanswered to another site, so that the sites which still trade stop
- * filling its target. The copies use a second session, which is open only while one awaits its acceptance, and which changes
- * site after a delay without any. The original stays pending, and its reports arrive on the first session.
+ * filling its target. The copies use a second session, which is open only while one awaits its acceptance. After a delay without
+ * any, the third site gets a session too. The original stays pending, and its reports arrive on the first session.
+ *
+ * <p>A session to a site that is only slow stays open. A replacement costs that site a handshake, a subscription and every copy
+ * again, which sustains an overload. See journal/bugs/cancels/overload-sustains-itself.md.
  */
 final class CancelRelay {
     private record Timer(Request cancel, long deadlineNanos) {}
@@ -34,10 +39,12 @@ final class CancelRelay {
     private final Map<Long, Request> overdueCancelsById = new LinkedHashMap<>();
     private final List<Request> unsentCancels = new ArrayList<>();
     private List<List<InetSocketAddress>> otherSites = List.of();
-    private int siteIndex;
-    private @Nullable SessionCore session;
+    private final List<RelaySession> sessions = new ArrayList<>(0);
+    private int nextSiteIndex;
     private long siteDeadlineNanos;
-    private boolean acceptedSincePoll;
+
+    /** The session of the latest acceptance since the previous poll. */
+    private @Nullable RelaySession acceptingSession;
 
     CancelRelay(
             Duration delay,
@@ -70,20 +77,20 @@ final class CancelRelay {
             }
         }
         long deadlineNanos = timers.isEmpty() ? Long.MAX_VALUE : timers.element().deadlineNanos;
-        return session == null && overdueCancelsById.isEmpty()
+        return sessions.isEmpty() && overdueCancelsById.isEmpty()
                 ? deadlineNanos
-                : Math.min(deadlineNanos, pollSession(nowNanos));
+                : Math.min(deadlineNanos, pollSessions(nowNanos));
     }
 
     /** Returns whether {@link #poll} has nothing to do until a cancel is added. */
     boolean isIdle() {
-        return timers.isEmpty() && session == null && overdueCancelsById.isEmpty();
+        return timers.isEmpty() && sessions.isEmpty() && overdueCancelsById.isEmpty();
     }
 
     void close() {
         timers.clear();
         overdueCancelsById.clear();
-        closeSession();
+        closeSessions(session -> true);
     }
 
     private void addOverdueCancel(Request cancel) {
@@ -98,47 +105,90 @@ final class CancelRelay {
         unsentCancels.add(cancel);
     }
 
-    private long pollSession(long nowNanos) {
-        if (acceptedSincePoll) {
-            acceptedSincePoll = false;
+    private long pollSessions(long nowNanos) {
+        boolean isNextSiteDue = false;
+        RelaySession accepting = acceptingSession;
+        if (accepting != null) {
+            acceptingSession = null;
+            nextSiteIndex = accepting.siteIndex;
             siteDeadlineNanos = nowNanos + delayNanos;
-        } else if (session != null && nowNanos >= siteDeadlineNanos) {
-            siteIndex++;
-            closeSession();
+            closeSessions(session -> !session.equals(accepting));
+        } else if (!sessions.isEmpty() && nowNanos >= siteDeadlineNanos) {
+            isNextSiteDue = true;
+            nextSiteIndex = sessions.get(sessions.size() - 1).siteIndex + 1;
             overdueCancelsById.values().removeIf(cancel -> !requests.isUnanswered(cancel));
+            closeSessions(RelaySession::isStale);
         }
         if (overdueCancelsById.isEmpty() || otherSites.isEmpty()) {
             overdueCancelsById.clear();
-            closeSession();
+            unsentCancels.clear();
+            closeSessions(session -> true);
             return Long.MAX_VALUE;
         }
-        if (session == null) {
-            session = sessionFactory.apply(otherSites.get(siteIndex % otherSites.size()), new AcceptanceListener());
-            siteDeadlineNanos = nowNanos + delayNanos;
-            unsentCancels.clear();
-            unsentCancels.addAll(overdueCancelsById.values());
-        }
-        sendCancels(session);
-        return Math.min(siteDeadlineNanos, session.poll());
-    }
-
-    private void sendCancels(SessionCore openSession) {
         unsentCancels.removeIf(cancel -> !overdueCancelsById.containsKey(cancel.requestId()));
-        if (!unsentCancels.isEmpty()) {
-            openSession.relayCancels(requests, unsentCancels);
-            unsentCancels.clear();
+        sessions.forEach(session -> session.sendCancels(unsentCancels));
+        unsentCancels.clear();
+        if (isNextSiteDue || sessions.isEmpty()) {
+            siteDeadlineNanos = nowNanos + delayNanos;
+            openNextSession();
+        }
+        long deadlineNanos = siteDeadlineNanos;
+        // A listener may close this relay during a poll.
+        for (RelaySession session : List.copyOf(sessions)) {
+            deadlineNanos = Math.min(deadlineNanos, session.core.poll());
+        }
+        return deadlineNanos;
+    }
+
+    /** Sends every overdue cancel to the first site from {@link #nextSiteIndex} that has no session, if there is one. */
+    private void openNextSession() {
+        for (int offset = 0; offset < otherSites.size(); offset++) {
+            int siteIndex = (nextSiteIndex + offset) % otherSites.size();
+            if (sessions.stream().noneMatch(session -> session.siteIndex == siteIndex)) {
+                RelaySession session = new RelaySession(siteIndex);
+                sessions.add(session);
+                session.sendCancels(List.copyOf(overdueCancelsById.values()));
+                return;
+            }
         }
     }
 
-    private void closeSession() {
-        if (session != null) {
-            session.close();
-            session = null;
-        }
+    private void closeSessions(Predicate<RelaySession> filter) {
+        List<RelaySession> selected = sessions.stream().filter(filter).toList();
+        sessions.removeAll(selected);
+        selected.forEach(session -> session.core.close());
     }
 
-    private final class AcceptanceListener implements SessionListener {
+    private final class RelaySession implements SessionListener {
+        private final int siteIndex;
+        private final SessionCore core;
+        private final List<Request> sentMassCancels = new ArrayList<>(0);
         private int site;
+        private boolean hasRejection;
+
+        RelaySession(int siteIndex) {
+            this.siteIndex = siteIndex;
+            core = sessionFactory.apply(otherSites.get(siteIndex), this);
+        }
+
+        void sendCancels(List<Request> cancels) {
+            if (!cancels.isEmpty()) {
+                cancels.stream().filter(MassCancel.class::isInstance).forEach(sentMassCancels::add);
+                core.relayCancels(requests, cancels);
+            }
+        }
+
+        /** Returns whether this session has dropped a copy, or may yet deliver a mass cancel that needs no relay any more. */
+        boolean isStale() {
+            return core.isClosed()
+                    || hasRejection
+                    || sentMassCancels.stream().anyMatch(sent -> !overdueCancelsById.containsKey(sent.requestId()));
+        }
+
+        @Override
+        public void onRejected(Request request, Reason reason, String detail) {
+            hasRejection = true;
+        }
 
         @Override
         public void onConnected(LogonDetails logon) {
@@ -166,7 +216,7 @@ final class CancelRelay {
         }
 
         private void reportAcceptance(Request cancel) {
-            acceptedSincePoll = true;
+            acceptingSession = this;
             if (overdueCancelsById.remove(cancel.requestId(), cancel) && requests.isUnanswered(cancel)) {
                 if (cancel instanceof MassCancel massCancel) {
                     requests.onMassCancelRelayed(massCancel);

@@ -9,6 +9,7 @@ import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -118,6 +119,63 @@ class CancelRelayTest extends SessionFixture {
     }
 
     @Test
+    void slowSitesGetOneCopyEachAndTheFirstCanStillAcceptIt() {
+        startSession(OPTIONS);
+        sendRequest(new Cancel(2, BOND, 1));
+
+        advanceMillis(20 * DELAY_MILLIS);
+
+        assertThat(listRequestIds(siteB)).containsExactly(2L);
+        assertThat(listRequestIds(siteC)).containsExactly(2L);
+        answerCancel(siteB, 2, 9);
+        assertEvents("relayed 2 to 1");
+        assertThat(siteB.connections).allMatch(connection -> connection.closed);
+        assertThat(siteC.connections).allMatch(connection -> connection.closed);
+    }
+
+    @Test
+    void siteThatReturnsAfterTheConnectTimeoutGetsTheCopy() {
+        startSession(OPTIONS);
+        Arrays.fill(siteB.nodeStates, FakeSite.NodeState.DOWN);
+        Arrays.fill(siteC.nodeStates, FakeSite.NodeState.DOWN);
+        sendRequest(new Cancel(2, BOND, 1));
+        advanceMillis(15 * DELAY_MILLIS);
+
+        Arrays.fill(siteC.nodeStates, FakeSite.NodeState.RUNNING);
+        advanceMillis(DELAY_MILLIS);
+
+        assertThat(listRequestIds(siteC)).containsExactly(2L);
+    }
+
+    @Test
+    void rejectedCopyIsSentAgain() {
+        startSession(OPTIONS);
+        sendRequest(new Cancel(2, BOND, 1));
+        advanceMillis(DELAY_MILLIS);
+
+        siteB.getActive().sendRejection(2, Reason.NOT_PERMITTED);
+        advanceMillis(2 * DELAY_MILLIS);
+
+        assertThat(listRequestIds(siteB)).containsExactly(2L, 2L);
+    }
+
+    @Test
+    void copyOfAnAnsweredMassCancelIsNotDeliveredLater() {
+        startSession(OPTIONS);
+        Arrays.fill(siteB.nodeStates, FakeSite.NodeState.DOWN);
+        sendRequest(new MassCancel(2, null));
+        sendRequest(new Cancel(3, BOND, 1));
+        advanceMillis(DELAY_MILLIS);
+        site.getActive().sendMessage(new MassCancelAcceptedEncoder(), accepted -> accepted.requestId(2));
+        advanceMillis(DELAY_MILLIS);
+
+        Arrays.fill(siteB.nodeStates, FakeSite.NodeState.RUNNING);
+        advanceMillis(2 * DELAY_MILLIS);
+
+        assertThat(listRequestIds(siteB)).containsExactly(3L);
+    }
+
+    @Test
     void closingTheSessionClosesItsRelay() {
         startSession(OPTIONS);
         sendRequest(new Cancel(2, BOND, 1));
@@ -136,6 +194,12 @@ class CancelRelayTest extends SessionFixture {
         advanceMillis(DELAY_MILLIS);
 
         assertThat(siteB.connections).isEmpty();
+    }
+
+    private static List<Long> listRequestIds(FakeSite receivingSite) {
+        return receivingSite.connections.stream()
+                .flatMap(connection -> connection.requestIds.stream())
+                .toList();
     }
 
     private void answerCancel(FakeSite answeringSite, long requestId, long position) {
