@@ -37,6 +37,7 @@
 - [A cancel outside a leader route was not relayed](cancels/off-route-cancel-was-not-relayed.md)
 - [An order that a move abandoned was withdrawn only at the new site](cancels/order-abandoned-by-a-move-was-withdrawn-locally.md)
 - [Another mass cancel at the heal ended a held posting](cancels/other-mass-cancel-ends-held-posting.md)
+- [An overload with many cancels sustained itself after the load had ended](cancels/overload-sustains-itself.md)
 - [Mass cancels during a cut got another dealer's cancels refused](cancels/pending-cancels-refused-other-cancels.md)
 - [One dealer's mass cancel during a cut stopped the others from posting](cancels/pending-cancels-refused-other-dealers.md)
 - [A suspended posting resumed and filled after its accepted cancel](cancels/posting-resumes-before-deferred-cancel.md)

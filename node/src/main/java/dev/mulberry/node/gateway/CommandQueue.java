@@ -36,7 +36,14 @@ final class CommandQueue {
     /** With more commands than this, their latency measures the queue rather than the network. */
     private static final int MAX_UNQUEUED_COUNT = 256;
 
-    private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long MIN_EXPIRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /**
+     * About ten times the cost of scanning one cancel. Cancels do not expire, so at a fixed interval the scans of all shards could
+     * take the whole loop, and starve the replays that held cancels await. See journal/bugs/cancels/overload-sustains-itself.md.
+     */
+    private static final long EXPIRY_INTERVAL_NANOS_PER_CANCEL = TimeUnit.MICROSECONDS.toNanos(10);
+
     private static final Rejection REPEAT_REFUSED = new Rejection(
             Reason.OUTCOME_UNKNOWN,
             "an earlier leader may have run the cancel, and the disk of this one is nearly full");
@@ -319,7 +326,6 @@ final class CommandQueue {
     }
 
     void expireCommands(long nowNanos, boolean partlyCutOff) {
-        nextExpiryNanos = nowNanos + EXPIRY_INTERVAL_NANOS;
         overdueCancels.beginScan(partlyCutOff);
         expireFrom(held, nowNanos);
         scanHeldCommands();
@@ -328,6 +334,15 @@ final class CommandQueue {
             throttled.visitCommands(commands -> expireOldest(commands, nowNanos));
         }
         expireFrom(unsent, nowNanos);
+        long overdueCount = overdueCancels.getReviewedCount();
+        if (overdueCount > 0) {
+            context.getCounter("gateway_overdue_cancel_reviews").add(overdueCount);
+        }
+        // An estimate for the whole loop, whose other shards may have as many.
+        long loopOverdueCount = Math.min(
+                overdueCount * Protocol.MAX_SHARD_COUNT, pool.getMemoryLimit().getUsedUnits());
+        nextExpiryNanos =
+                nowNanos + Math.max(MIN_EXPIRY_INTERVAL_NANOS, loopOverdueCount * EXPIRY_INTERVAL_NANOS_PER_CANCEL);
     }
 
     private void lowerHeldThreshold(Cursor requiredCursor) {

@@ -20,15 +20,23 @@ final class OverdueCancels {
     private final Set<CancelKey> closedSessionKeys = new HashSet<>();
     private final Set<Session> returnedSessions = new HashSet<>();
     private boolean partlyCutOff;
+    private int reviewedCount;
 
     void beginScan(boolean newPartlyCutOff) {
         partlyCutOff = newPartlyCutOff;
         closedSessionKeys.clear();
         returnedSessions.clear();
+        reviewedCount = 0;
+    }
+
+    /** Returns the number of overdue cancels in the current scan. */
+    int getReviewedCount() {
+        return reviewedCount;
     }
 
     /** Returns false for a closed session's copy of a cancel that is already kept, which would only hold that session in memory. */
     boolean reviewCancel(PendingCommand cancel) {
+        reviewedCount++;
         Session session = cancel.getSession();
         CancelKey key = new CancelKey(
                 session.getReportAccountId(), cancel.instrumentId, cancel.requestId, cancel.withdrawnRequestId);

@@ -33,6 +33,21 @@ class OverdueCancelsTest extends VenueFixture {
     }
 
     @Test
+    void reviewsAtMostOneOverdueCancelPerTenMicroseconds() {
+        int cancelCount = 20_000;
+        for (int requestId = 2; requestId < 2 + cancelCount; requestId++) {
+            dealer.cancel(requestId, 0, 1);
+        }
+        venue.runMillis(3000);
+        long initialCount = venue.getCounter("a1", "gateway_overdue_cancel_reviews");
+
+        venue.runMillis(2000);
+
+        assertThat(venue.getCounter("a1", "gateway_overdue_cancel_reviews") - initialCount)
+                .isBetween(9L * cancelCount, 11L * cancelCount);
+    }
+
+    @Test
     void keepsOneCopyOfACancelThatClosedSessionsRepeated() {
         FakeClient client = dealer;
         for (int attempt = 0; attempt < 20; attempt++) {
