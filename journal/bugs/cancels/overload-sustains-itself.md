@@ -17,8 +17,8 @@ Each row is one run on a busy host, mostly beside another row's run.
 
 | Build | Result |
 |---|---|
-| 0.6.0 | Stopped after 290 s without having recovered. Node a1 failed 57,000 handshakes, and still received about 12,000 requests/s |
-| Before the changes | Stopped after 260 s without having recovered. No handshake succeeded at a1 for 75 s. Later the shard loops had little to do, and the gateway scanned |
+| 0.6.0 | Stopped after 300 s without having recovered. Node a1 failed 57,000 handshakes, and still received about 12,000 requests/s |
+| Before the changes | Stopped after 270 s without having recovered. No handshake succeeded at a1 for 75 s. Later the shard loops had little to do, and the gateway scanned |
 | The relay's change alone | Stopped after 130 s. 60% of the gateway's samples were in the scan |
 | Both, with the interval taken from all of the loop's commands | Connections back to normal after 170 s, last cancel answered after 193 s |
 | Both, as kept | Connections back to normal after 140 s, last cancel answered after 170 s |
