@@ -63,7 +63,7 @@ class OlderSchemaTest {
     /** Decodes a block of zeros that is followed by empty texts and groups. */
     private static <T extends MessageDecoderFlyweight> T decodeMessage(T decoder, int blockLength, int version) {
         UnsafeBuffer message =
-                new UnsafeBuffer(new byte[MessageHeaderEncoder.ENCODED_LENGTH + blockLength + Long.BYTES]);
+                new UnsafeBuffer(new byte[MessageHeaderEncoder.ENCODED_LENGTH + blockLength + 2 * Long.BYTES]);
         new MessageHeaderEncoder()
                 .wrap(message, 0)
                 .blockLength(blockLength)
