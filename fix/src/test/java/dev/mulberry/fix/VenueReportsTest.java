@@ -133,8 +133,12 @@ class VenueReportsTest extends SharedVenueFixture {
 
             dealer.expectMessage("35=8|11=offer|150=6");
             dealer.expectMessage("35=8|11=offer|150=4|14=30");
-            trader.expectMessage("35=8|11=bid|150=6");
-            trader.expectMessage("35=8|11=bid|150=4|14=0");
+            // A resting order's cancel is final at once if its early copy reaches the order's site first.
+            String report = trader.expectMessage("35=8|11=bid|14=0");
+            if (report.contains("|150=6|")) {
+                report = trader.expectMessage("35=8|11=bid|14=0");
+            }
+            assertThat(report).contains("|150=4|");
         }
     }
 }
