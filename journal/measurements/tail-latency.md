@@ -61,6 +61,22 @@ In the run with 146, every process of the VM froze together for up to 50 ms, in 
 quota on the host, which we could not confirm. It caused 307 unplanned elections, 50,534 refusals and a cancel of 1.07 s, and no violation. A short
 run with a kill just before it had a stall of 634 ms. From then on the disk stopped for 35 ms every 10 s, also for a lone writer on the idle VM.
 
+## Release 0.6.0 against 0.5.0
+
+These are three alternating runs of each release on a single host, in their order, with
+`--workload open --rate 150000 --duration 30s --seed 101`.
+
+| Release | Cores withheld | Fill p50 | p99 | p99.9 | CPU per request, µs | False refusals |
+|---|---|---|---|---|---|---|
+| 0.5.0 (0a620b8) | 1.92 | 6.45 | 83 | 231 | 92.9 | 0.10% |
+| 0.6.0 (f287ace) | 2.17 | 10.78 | 412 | 581 | 94.9 | 0.48% |
+| 0.5.0 | 0.73 | 3.98 | 16.6 | 65 | 95.0 | 0.08% |
+| 0.6.0 | 0.46 | 4.72 | 22.9 | 70 | 98.5 | 0.09% |
+| 0.5.0 | 0.02 | 2.41 | 6.5 | 37 | 94.8 | 0.08% |
+| 0.6.0 | 0.02 | 2.96 | 9.0 | 34 | 98.2 | 0.08% |
+
+The first three runs are invalid, because the host withheld over 0.5 cores. The second left five requests unanswered. None had a violation.
+
 ## Result
 
 **The target is still missed.** On the Zen 3 VM, d7cf8a7 had a p99 of 9.8, 12.7, 7.1, 7.0, 7.9 and 30† ms with seeds 401 to 406. Alternately with

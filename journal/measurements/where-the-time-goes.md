@@ -103,6 +103,49 @@ of 2 to 7 ms. With steal the loops get less CPU time, fall behind, and the backl
 In one late run with a log of deoptimizations, nine nodes discarded 14 compiled methods in that second and then about 3 per second, and had no safepoint.
 The 24 to 39 elections of each run were all planned leadership transfers. A transfer's wait would appear as `stage:to_proposal`, which was never among the main causes.
 
+## Runs of 60 s
+
+Commit 8225b8c9 ran alternately with release 0.6.0 (15a22d83), in this order. All six runs are valid, and none had a violation, an unanswered request or an
+overload refusal. **The new build is slower at the median and at p99, although it leaves more of the host idle.**
+
+| | 0.6.0 | New | 0.6.0 | New | 0.6.0 | New |
+|---|---|---|---|---|---|---|
+| Seed | 26662 | 20543 | 21275 | 31880 | 4851 | 29394 |
+| Steal, cores | 0.16 | 0.38 | 0.22 | 0.04 | 0.02 | 0.02 |
+| Fill p50, ms | 3.64 | 5.55 | 4.35 | 4.32 | 2.94 | 4.16 |
+| Fill p99 | 20.8 | 23.7 | 18.6 | 23.1 | 10.8 | 34.8 |
+| Fill p99.9 | 78 | 42 | 46 | 45 | 43 | 110 |
+| First response p99 | 20.6 | 23.3 | 18.8 | 22.1 | 10.5 | 32.8 |
+| Confirmed p99 | 247 | 249 | 251 | 244 | 244 | 247 |
+| Cores of the nodes + the generator | 20.9 + 9.4 | 19.6 + 7.8 | 21.0 + 9.5 | 19.7 + 7.6 | 20.8 + 9.5 | 19.7 + 7.6 |
+| Disk / WAN bytes per request | 1,116 / 98 | 1,430 / 141 | 1,089 / 98 | 1,486 / 142 | 1,159 / 99 | 1,487 / 142 |
+| False refusals | 0.055% | 0.047% | 0.060% | 0.035% | 0.055% | 0.047% |
+
+The loads differ in one respect: the new generator sends the client library's 64-bit request ids, and that of 0.6.0 counts from 1. That probably explains the
+additional bytes. Its share of the latency was not measured; `--schedule-ids` would show it.
+
+| The new build | Limit | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| The host's CPU time, µs per request | 114, with a quarter idle | 135 | 134 | 134 |
+| Idle | 25% | 11.1% | 11.7% | 11.6% |
+| Shard loops, user + kernel; the busiest | | 32.5 + 7.8; 92% | 31.2 + 8.7; 90% | 31.2 + 8.5; 88% |
+| Apply threads | | 10.1 + 1.3 | 11.7 + 1.6 | 12.2 + 1.6 |
+| Gateway loops | [15 to 16](socket-floor.md) in the kernel | 16.2 + 17.8; 73% | 15.4 + 18.0; 72% | 15.3 + 18.1; 71% |
+| Generator loops | 15 to 16 in the kernel | 16.5 + 18.4; 82% | 15.4 + 18.2; 79% | 15.5 + 18.2; 80% |
+| Time in iterations over 1 ms, shard / gateway loops | 0.5 / 0.2% | 11.6 / 7.5% | 4.3 / 4.4% | 3.6 / 4.0% |
+| Time in log writes over 1.5 ms | 0.3% | 21.6% | 8.8% | 8.7% |
+| The slowest 1%: mean ms in the commit, of the total | | 19 of 28 | 22 of 30 | 40 of 51 |
+| Fills over 5 ms: the leader / the gateway computing | | 70 / 10% | 64 / 12% | 63 / 10% |
+| Fills over 5 ms: a log write | | 8% | 17% | 20% |
+
+Two things stand in the way, and runs of 20 s show only the first:
+
+- **Most seconds have a p99 of 6 to 15 ms,** because the hot leader's loop is about 90% busy. Changes that gained 27 to 40% in their own benchmarks took only
+  2 to 5 µs from a role here.
+- **The p99 of the whole run is set by 6 to 10 consecutive seconds of 15 to 131 ms,** from second 24, 34 and 36, in which single log writes took 13 to 83 ms.
+  The checkpoint round, which starts when half of the log is full, is the suspect; that was not confirmed. The run of 0.6.0 with no steal had one second of 63 ms at 43 s.
+  A probe of the bare disk beside 90 MB/s of paced overwrites had no such stalls, but it synced no background file, and created none.
+
 ## The stalls
 
 **Another thread on a loop's CPU: 25 to 101 ms.** In five of the first six runs, one generator loop had repeated stalls in its run queue, a multiple of about 1.04 s apart.
