@@ -12,6 +12,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CancelRelayTest extends SessionFixture {
     private static final int DELAY_MILLIS = 3020;
@@ -57,8 +59,10 @@ class CancelRelayTest extends SessionFixture {
         assertEvents("relayed 2 to 2");
     }
 
-    @Test
-    void originalsOfARelayedMassCancelAreMarkedAndNameTheEarlierOrders() {
+    /** If mass cancel 2 stays unanswered, 3 is sent again with the names that 2 carried. */
+    @ParameterizedTest
+    @ValueSource(longs = {2, 3})
+    void originalsOfARelayedMassCancelAreMarkedAndNameTheEarlierOrders(long firstAcceptedId) {
         startSession(OPTIONS);
         Arrays.fill(site.nodeStates, FakeSite.NodeState.DOWN);
         advanceMillis(2000);
@@ -67,7 +71,8 @@ class CancelRelayTest extends SessionFixture {
         sendRequest(new MassCancel(3, null));
         sendOrder(4);
         advanceMillis(DELAY_MILLIS);
-        siteB.getActive().sendMessage(new MassCancelAcceptedEncoder(), accepted -> accepted.requestId(2));
+        siteB.getActive().sendMessage(new MassCancelAcceptedEncoder(), accepted -> accepted.requestId(firstAcceptedId));
+        advanceMillis(2);
         siteB.getActive().sendMessage(new MassCancelAcceptedEncoder(), accepted -> accepted.requestId(3));
         advanceMillis(5000);
 
