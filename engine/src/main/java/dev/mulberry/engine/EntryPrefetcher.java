@@ -223,7 +223,7 @@ final class EntryPrefetcher {
             DirectBuffer entry, int offset, long varintEnds, int accountIndex, int requestIndex, int access) {
         rows.addPosting(
                 (int) peekVarint(entry, offset, varintEnds, accountIndex),
-                peekVarint(entry, offset, varintEnds, requestIndex),
+                EventPeeker.peekRequestId(entry, offset, varintEnds, requestIndex),
                 (int) peekVarint(entry, offset, varintEnds, INSTRUMENT_ID),
                 access);
     }
@@ -231,7 +231,7 @@ final class EntryPrefetcher {
     private void scanPosted(DirectBuffer entry, int offset, long varintEnds) {
         rows.addNewPosting(
                 (int) peekVarint(entry, offset, varintEnds, ACCOUNT_ID),
-                peekVarint(entry, offset, varintEnds, REQUEST_ID),
+                EventPeeker.peekRequestId(entry, offset, varintEnds, REQUEST_ID),
                 (int) peekVarint(entry, offset, varintEnds, INSTRUMENT_ID),
                 (int) peekVarint(entry, offset, varintEnds, POSTED_SIDE));
     }
@@ -240,11 +240,11 @@ final class EntryPrefetcher {
         int instrumentId = (int) peekVarint(entry, offset, varintEnds, MOVE_INSTRUMENT_ID);
         int access = type == EventType.TRANSFER ? RowPrefetcher.ACCESS_WEIGHTS : RowPrefetcher.ACCESS_ROW;
         for (int index = EventPeeker.getFirstItemIndex(type);
-                index + 1 < Long.bitCount(varintEnds);
+                index + 2 < Long.bitCount(varintEnds);
                 index += Event.ITEM_WIDTH) {
             rows.addPosting(
                     (int) peekVarint(entry, offset, varintEnds, index),
-                    peekVarint(entry, offset, varintEnds, index + 1),
+                    EventPeeker.peekItemRequestId(entry, offset, varintEnds, index),
                     instrumentId,
                     access);
         }

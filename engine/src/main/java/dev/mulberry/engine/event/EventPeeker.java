@@ -8,6 +8,8 @@ import org.agrona.DirectBuffer;
  * beyond the first 64, reads as an arbitrary value.
  */
 public final class EventPeeker {
+    private static final int OWN_ID_INDEX = getVarintIndex(EventType.FILL, EventField.REQUEST_ID);
+
     private EventPeeker() {}
 
     /** Returns the index of {@code field} among the varints of {@code type}. */
@@ -24,6 +26,24 @@ public final class EventPeeker {
     public static long findVarintEnds(DirectBuffer buffer, int offset, int length) {
         int start = offset + EventCodec.HEADER_BYTES;
         return EventCodec.findLastBytes(buffer, start, Math.min(offset + length, start + Long.SIZE));
+    }
+
+    /** Returns the request id at {@code index}: the event's own, or else its target's or posting's. */
+    public static long peekRequestId(DirectBuffer buffer, int offset, long varintEnds, int index) {
+        int relativeBits = buffer.getByte(offset + EventCodec.HEADER_BYTES);
+        return peekId(buffer, offset, varintEnds, index, index == OWN_ID_INDEX ? relativeBits : relativeBits >> 1);
+    }
+
+    /** Returns the request id of the item whose account id is at {@code itemIndex}. */
+    public static long peekItemRequestId(DirectBuffer buffer, int offset, long varintEnds, int itemIndex) {
+        return peekId(buffer, offset, varintEnds, itemIndex + 1, peekVarint(buffer, offset, varintEnds, itemIndex + 2));
+    }
+
+    private static long peekId(DirectBuffer buffer, int offset, long varintEnds, int index, long relativeBit) {
+        return RelativeIds.decodeId(
+                peekVarint(buffer, offset, varintEnds, index),
+                RelativeIds.computeBaseId(EventCodec.readTimestamp(buffer, offset)),
+                EventCodec.isExtended(buffer, offset) ? relativeBit : 0);
     }
 
     /** Returns the varint at {@code index}, which is at least 1. It reads no byte outside the event. */

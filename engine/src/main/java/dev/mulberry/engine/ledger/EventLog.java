@@ -8,6 +8,7 @@ import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventCodec;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.site.Controls;
 import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.site.OriginLogs;
 import dev.mulberry.engine.site.ShardClock;
@@ -27,6 +28,7 @@ public final class EventLog {
 
     private final OriginLogs logs;
     private final ShardClock clock;
+    private final Controls controls;
     private final Membership membership;
     private final Ledger ledger;
     private final EngineListener listener;
@@ -49,6 +51,7 @@ public final class EventLog {
     public EventLog(ShardState state, EngineListener listener) {
         logs = state.logs();
         clock = state.clock();
+        controls = state.controls();
         membership = state.membership();
         ledger = new Ledger(state);
         this.listener = listener;
@@ -116,7 +119,9 @@ public final class EventLog {
             senderTag = 0;
         }
         budget.spendRows(WorkBudget.ROWS_PER_EVENT * (1L + event.getItemCount()));
-        int length = EventCodec.encode(event.setTime(clock.issueTimestamp(), clock.getWallNanos()), encoding, 0);
+        boolean extended = controls.getRulesVersion() >= EventCodec.EXTENDED_LAYOUT_RULES_VERSION;
+        int length =
+                EventCodec.encode(event.setTime(clock.issueTimestamp(), clock.getWallNanos()), extended, encoding, 0);
         applyAndPublish(localSite, event, RunningHash.extend(logs.getRunningHash(localSite), encoding, 0, length));
     }
 

@@ -34,7 +34,7 @@ class EventCodecTest {
     void roundTripsEveryField(EventType type) {
         for (int round = 0; round < 100; round++) {
             Event event = createRandomEvent(type);
-            int length = EventCodec.encode(event, buffer, 0);
+            int length = EventCodec.encode(event, round % 2 == 0, buffer, 0);
 
             assertThat(EventCodec.decode(buffer, 0, length - 1, decoded)).isFalse();
             assertThat(EventCodec.decode(buffer, 0, length, decoded)).isTrue();
@@ -49,7 +49,7 @@ class EventCodecTest {
     @EnumSource
     void mutatedEventIsRejectedOrDecodedWithinItsBounds(EventType type) {
         for (int round = 0; round < 2000; round++) {
-            int length = EventCodec.encode(createRandomEvent(type), buffer, 0);
+            int length = EventCodec.encode(createRandomEvent(type), round % 2 == 0, buffer, 0);
             buffer.putByte(random.nextInt(length), (byte) random.nextInt());
 
             if (EventCodec.decode(new UnsafeBuffer(buffer, 0, length), 0, length, decoded)) {
@@ -71,8 +71,23 @@ class EventCodecTest {
             assertThat(EventCodec.decode(buffer, 0, length, decoded)).isTrue();
             assertThat(decoded.getType()).isEqualTo(EventType.FILL);
             assertThat(decoded.values).isEqualTo(fill.values);
+            assertThat(decoded.getSenderTag()).isEqualTo(senderTag);
             assertThat(EventCodec.isPartialFill(buffer, 0)).isEqualTo(remainingQuantity > 0);
         }
+    }
+
+    @Test
+    void extendedLayoutShortensIdsNearTheTimestamp() {
+        long nowMicros = 1_800_000_000_000_000L;
+        Event fill = new Event()
+                .reset(EventType.FILL)
+                .set(EventField.REQUEST_ID, nowMicros + 3000)
+                .set(EventField.POSTING_REQUEST_ID, nowMicros - 60_000_000)
+                .setTime(nowMicros * 1000, nowMicros * 1000);
+
+        int savedBytes = EventCodec.encode(fill, buffer, 0) - EventCodec.encode(fill, /* extended= */ true, buffer, 0);
+
+        assertThat(savedBytes).isEqualTo((8 - 2) + (8 - 4));
     }
 
     @Test
@@ -107,7 +122,8 @@ class EventCodecTest {
         List<String> expected = new ArrayList<>();
         for (int index = 1; index <= 500; index++) {
             Event event = createRandomEvent(types.get(index % types.size()));
-            long hash = RunningHash.extend(log.getRunningHash(), buffer, 0, EventCodec.encode(event, buffer, 0));
+            long hash = RunningHash.extend(
+                    log.getRunningHash(), buffer, 0, EventCodec.encode(event, index % 3 == 0, buffer, 0));
             HistoryEvent appended =
                     HistoryPacker.describeEvent(event, new HistoryEvent()).setPosition(index, hash);
             log.append(appended);
@@ -141,10 +157,17 @@ class EventCodecTest {
         long timestamp = random.nextLong(1, Long.MAX_VALUE);
         Event event = new Event().reset(type).setTime(timestamp, random.nextLong(timestamp));
         type.getFields().forEach(field -> event.set(field, random.nextLong() >> random.nextInt(Long.SIZE)));
+        type.getFields().stream()
+                .filter(field -> field.name().endsWith("REQUEST_ID"))
+                .forEach(field -> event.set(field, createRandomId(timestamp)));
         int itemCount = type.hasItems() ? random.nextInt(Event.MAX_ITEM_COUNT + 1) : 0;
         for (int item = 0; item < itemCount; item++) {
-            event.addItem(random.nextInt(), random.nextLong(), random.nextInt(), random.nextLong());
+            event.addItem(random.nextInt(), createRandomId(timestamp), random.nextInt(), random.nextLong());
         }
         return event;
+    }
+
+    private long createRandomId(long timestamp) {
+        return (random.nextBoolean() ? timestamp / 1000 : 0) + (random.nextLong() >> random.nextInt(Long.SIZE));
     }
 }
