@@ -24,6 +24,10 @@
       <type name="length" primitiveType="uint16"/>
       <type name="varData" primitiveType="uint8" length="0" characterEncoding="UTF-8"/>
     </composite>
+    <composite name="shortText">
+      <type name="length" primitiveType="uint8" maxValue="254"/>
+      <type name="varData" primitiveType="uint8" length="0" characterEncoding="UTF-8"/>
+    </composite>
     <composite name="varBytes">
       <type name="length" primitiveType="uint16"/>
       <type name="varData" primitiveType="uint8" length="0"/>
@@ -59,6 +63,7 @@
     <enum name="TradeStatus" encodingType="uint8">
       <validValue name="ACCEPTED" description="Only the trade's own site is known to have it, so it is void if that site is lost">0</validValue>
       <validValue name="CONFIRMED" description="A second site has it">1</validValue>
+      <validValue name="BUSTED" description="An operator has annulled it, so it must not settle">2</validValue>
     </enum>
     <enum name="RequestKind" encodingType="uint8">
       <validValue name="POSTING">0</validValue>
@@ -267,6 +272,9 @@
            description="The reference time after which the request is rejected, unless a copy has run"/>
     <field name="resend" id="23" type="BooleanType" sinceVersion="5"
            description="An earlier copy may exist. If the request breaks an operator's rule, its rejection is logged, and so is final"/>
+    <data name="clientOrderId" id="24" type="shortText" sinceVersion="5" description="The client's own id, for the record; may be empty"/>
+    <data name="clientAccount" id="25" type="shortText" sinceVersion="5" description="Likewise, the account to which the client books it"/>
+    <data name="parties" id="26" type="shortText" sinceVersion="5" description="Likewise, who else takes part"/>
   </sbe:message>
 
   <!-- Dealer: changes the price or the lifetime total quantity of a posting. -->
@@ -306,6 +314,9 @@
            description="The reference time after which the request is rejected, unless a copy has run"/>
     <field name="resend" id="23" type="BooleanType" sinceVersion="5"
            description="An earlier copy may exist. If the request breaks an operator's rule, its rejection is logged, and so is final"/>
+    <data name="clientOrderId" id="24" type="shortText" sinceVersion="5" description="The client's own id, for the record; may be empty"/>
+    <data name="clientAccount" id="25" type="shortText" sinceVersion="5" description="Likewise, the account to which the client books it"/>
+    <data name="parties" id="26" type="shortText" sinceVersion="5" description="Likewise, who else takes part"/>
   </sbe:message>
 
   <!-- Dealer or trader: cancels a posting or an order at any site. It never waits for cursor. -->
@@ -705,6 +716,81 @@
     <field name="cursor" id="3" type="cursor"/>
     <field name="targetRequestId" id="4" type="int64"/>
     <field name="account" id="5" type="partyName" description="The owner of the target"/>
+  </sbe:message>
+
+  <!--
+    Gateway: an operator has annulled a fill of this account. It is part of the report stream, like an ExecutionReport. A drop
+    copy gets the trader's side. Sites that do not reach each other can each log a bust of one fill.
+  -->
+  <sbe:message name="FillBusted" id="70" sinceVersion="5">
+    <field name="shard" id="1" type="uint8"/>
+    <field name="origin" id="2" type="uint8" description="The site that logged the bust"/>
+    <field name="position" id="3" type="logPosition"/>
+    <field name="timestamp" id="4" type="timestamp"/>
+    <field name="fillOrigin" id="5" type="uint8"/>
+    <field name="fillPosition" id="6" type="logPosition" description="With shard and fillOrigin, the fill id"/>
+    <field name="fillTimestamp" id="7" type="timestamp"/>
+    <field name="maker" id="8" type="BooleanType" description="Whether requestId names a posting"/>
+    <field name="side" id="9" type="Side" description="This account's side"/>
+    <field name="accountId" id="10" type="int32"/>
+    <field name="instrumentId" id="11" type="int32"/>
+    <field name="requestId" id="12" type="int64"/>
+    <field name="price" id="13" type="price"/>
+    <field name="quantity" id="14" type="int64"/>
+    <field name="counterpartyAccountId" id="15" type="int32"/>
+    <field name="counterpartyRequestId" id="16" type="int64"/>
+    <data name="reason" id="17" type="shortText" description="The operator's text"/>
+  </sbe:message>
+
+  <!--
+    Client: reads one page of the live history of a request, and is answered with HistoryPage. It has the events that name the
+    request as their request, target or posting. An operator or viewer sees every account's, another account its own.
+  -->
+  <sbe:message name="RequestHistoryQuery" id="71" sinceVersion="5">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="instrumentId" id="2" type="int32"/>
+    <field name="cursor" id="3" type="cursor"/>
+    <field name="requestId" id="4" type="int64"/>
+    <field name="after" id="5" type="cursor" description="The page starts after this cursor"/>
+    <field name="account" id="6" type="partyName" description="Only the request of this account; empty for all"/>
+  </sbe:message>
+
+  <!-- Operator: annuls a fill, unless this site knows a bust of it. Repeat it until BustStatus has a position. -->
+  <sbe:message name="BustFill" id="72" sinceVersion="5">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="shard" id="2" type="uint8"/>
+    <field name="fillOrigin" id="3" type="uint8"/>
+    <field name="cursor" id="4" type="cursor"/>
+    <field name="fillPosition" id="5" type="logPosition"/>
+    <data name="reason" id="6" type="shortText" description="Not empty"/>
+  </sbe:message>
+
+  <!-- Gateway: the answer to BustFill, with the fill's state before this copy. -->
+  <sbe:message name="BustStatus" id="73" sinceVersion="5">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="cursor" id="2" type="cursor"/>
+    <field name="origin" id="3" type="uint8"/>
+    <field name="position" id="4" type="logPosition" description="That of the bust's event, or 0 if this site has none yet"/>
+    <field name="confirmed" id="5" type="BooleanType" description="Whether the bust survives the loss of a site"/>
+    <field name="instrumentId" id="6" type="int32"/>
+    <field name="price" id="7" type="price"/>
+    <field name="quantity" id="8" type="int64"/>
+  </sbe:message>
+
+  <!-- Client: reads the access log of the connection's node. An operator or viewer sees every account's records, another account its own. -->
+  <sbe:message name="AccessLogQuery" id="74" sinceVersion="5">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="requestId" id="2" type="int64" description="Only the refusals of this request; 0 for all refusals and logons"/>
+    <field name="minTimestamp" id="3" type="timestamp" description="Earlier records are skipped; 0 for all"/>
+    <field name="account" id="4" type="partyName" description="Only the records of this account; empty for all"/>
+  </sbe:message>
+
+  <!-- Gateway: the answer to AccessLogQuery. -->
+  <sbe:message name="AccessLogPage" id="75" sinceVersion="5">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="truncated" id="2" type="BooleanType" description="Whether older records were selected too, and did not fit"/>
+    <field name="droppedCount" id="3" type="int64" description="The records of any account that the retained files note as dropped, from minTimestamp on"/>
+    <data name="records" id="4" type="varText" description="One JSON object for each line"/>
   </sbe:message>
 
   <!--

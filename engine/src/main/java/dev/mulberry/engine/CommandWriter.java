@@ -30,6 +30,7 @@ import dev.mulberry.engine.command.ProxyJoinVoteCommandEncoder;
 import dev.mulberry.engine.command.RequestOptionsEncoder;
 import dev.mulberry.engine.command.RetireSiteCommandEncoder;
 import dev.mulberry.engine.command.SiteContactCommandEncoder;
+import dev.mulberry.protocol.ClientReference;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Side;
@@ -181,6 +182,18 @@ public final class CommandWriter {
     /** Sets the tag and the expiry time of the post, amend or order that was just written. Each may be 0. */
     public void setSenderFields(int senderTag, long expiryTimestamp) {
         optionsEncoder.senderTag(senderTag).expiryTimestamp(expiryTimestamp);
+    }
+
+    /**
+     * Appends the encoded {@link ClientReference} in {@code source} to the post or order of {@code commandLength} bytes that was
+     * just written, unless it is empty. Returns the command's new length.
+     */
+    public int appendClientReference(int commandLength, DirectBuffer source, int offset, int length) {
+        if (length <= ClientReference.EMPTY_ENCODED_LENGTH) {
+            return commandLength;
+        }
+        buffer.putBytes(commandLength, source, offset, length);
+        return commandLength + length;
     }
 
     /** Has the post, amend or order that was just written rejected with {@code reason}, unless it is a duplicate. */

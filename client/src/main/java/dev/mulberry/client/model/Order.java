@@ -1,5 +1,6 @@
 package dev.mulberry.client.model;
 
+import dev.mulberry.protocol.ClientReference;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Side;
@@ -12,6 +13,7 @@ import java.util.Objects;
  *
  * @param replacedTimestamp the timestamp of the first report of a cancelled order that this one replaces, or 0. A mass cancel
  *     that would have ended that order rejects this one
+ * @param clientReference recorded with the order. It is no argument of the request, so a resend may have another
  */
 public record Order(
         long requestId,
@@ -23,12 +25,40 @@ public record Order(
         TimeInForce timeInForce,
         int quotaWaitMillis,
         int priceProtectionBps,
-        long replacedTimestamp)
+        long replacedTimestamp,
+        ClientReference clientReference)
         implements Request {
     public Order {
         Objects.requireNonNull(instrument, "instrument");
         Objects.requireNonNull(side, "side");
         Objects.requireNonNull(timeInForce, "timeInForce");
+        Objects.requireNonNull(clientReference, "clientReference");
+    }
+
+    /** Creates an order without a client reference. */
+    public Order(
+            long requestId,
+            Instrument instrument,
+            Side side,
+            long price,
+            long quantity,
+            long minQuantity,
+            TimeInForce timeInForce,
+            int quotaWaitMillis,
+            int priceProtectionBps,
+            long replacedTimestamp) {
+        this(
+                requestId,
+                instrument,
+                side,
+                price,
+                quantity,
+                minQuantity,
+                timeInForce,
+                quotaWaitMillis,
+                priceProtectionBps,
+                replacedTimestamp,
+                ClientReference.NONE);
     }
 
     /** Creates an order that replaces none. */
@@ -123,6 +153,21 @@ public record Order(
         return withOptions(minQuantity, timeInForce, quotaWaitMillis, newPriceProtectionBps);
     }
 
+    public Order withClientReference(ClientReference newClientReference) {
+        return new Order(
+                requestId,
+                instrument,
+                side,
+                price,
+                quantity,
+                minQuantity,
+                timeInForce,
+                quotaWaitMillis,
+                priceProtectionBps,
+                replacedTimestamp,
+                newClientReference);
+    }
+
     private Order withOptions(
             long newMinQuantity, TimeInForce newTimeInForce, int newWaitMillis, int newProtectionBps) {
         return new Order(
@@ -135,6 +180,7 @@ public record Order(
                 newTimeInForce,
                 newWaitMillis,
                 newProtectionBps,
-                replacedTimestamp);
+                replacedTimestamp,
+                clientReference);
     }
 }

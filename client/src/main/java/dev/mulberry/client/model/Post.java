@@ -1,5 +1,6 @@
 package dev.mulberry.client.model;
 
+import dev.mulberry.protocol.ClientReference;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Side;
 import java.time.Duration;
@@ -10,6 +11,7 @@ import java.util.Objects;
  *
  * @param replacedRequestId a posting whose cancel was sent just before, or 0. If this one repeats its open terms, it keeps its
  *     time priority
+ * @param clientReference recorded with the posting. It is no argument of the request, so a resend may have another
  */
 public record Post(
         long requestId,
@@ -19,11 +21,35 @@ public record Post(
         long quantity,
         long minQuantity,
         int suspendAfterSilenceMillis,
-        long replacedRequestId)
+        long replacedRequestId,
+        ClientReference clientReference)
         implements Request {
     public Post {
         Objects.requireNonNull(instrument, "instrument");
         Objects.requireNonNull(side, "side");
+        Objects.requireNonNull(clientReference, "clientReference");
+    }
+
+    /** Creates a posting without a client reference. */
+    public Post(
+            long requestId,
+            Instrument instrument,
+            Side side,
+            long price,
+            long quantity,
+            long minQuantity,
+            int suspendAfterSilenceMillis,
+            long replacedRequestId) {
+        this(
+                requestId,
+                instrument,
+                side,
+                price,
+                quantity,
+                minQuantity,
+                suspendAfterSilenceMillis,
+                replacedRequestId,
+                ClientReference.NONE);
     }
 
     /** Creates a posting that replaces none. */
@@ -64,7 +90,8 @@ public record Post(
                 quantity,
                 newMinQuantity,
                 suspendAfterSilenceMillis,
-                replacedRequestId);
+                replacedRequestId,
+                clientReference);
     }
 
     /** Makes another site stop filling the posting once it has not heard from the home site for {@code silence}. */
@@ -77,6 +104,20 @@ public record Post(
                 quantity,
                 minQuantity,
                 Math.toIntExact(silence.toMillis()),
-                replacedRequestId);
+                replacedRequestId,
+                clientReference);
+    }
+
+    public Post withClientReference(ClientReference newClientReference) {
+        return new Post(
+                requestId,
+                instrument,
+                side,
+                price,
+                quantity,
+                minQuantity,
+                suspendAfterSilenceMillis,
+                replacedRequestId,
+                newClientReference);
     }
 }

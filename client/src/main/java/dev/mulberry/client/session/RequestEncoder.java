@@ -27,7 +27,10 @@ final class RequestEncoder {
             writer.endFrame(beginOrder(order, cursors, writer)
                     .senderTag(pending.senderTag)
                     .expiryTimestamp(expiryTimestamp)
-                    .resend(resend));
+                    .resend(resend)
+                    .clientOrderId(order.clientReference().clientOrderId())
+                    .clientAccount(order.clientReference().clientAccount())
+                    .parties(order.clientReference().parties()));
         } else if (request instanceof Amend amend) {
             writer.endFrame(beginAmend(amend, cursors, writer)
                     .senderTag(pending.senderTag)
@@ -37,7 +40,10 @@ final class RequestEncoder {
             writer.endFrame(beginPost(post, cursors, writer)
                     .senderTag(pending.senderTag)
                     .expiryTimestamp(expiryTimestamp)
-                    .resend(resend));
+                    .resend(resend)
+                    .clientOrderId(post.clientReference().clientOrderId())
+                    .clientAccount(post.clientReference().clientAccount())
+                    .parties(post.clientReference().parties()));
         } else {
             encodeCancel((Cancel) request, cursors, writer);
         }

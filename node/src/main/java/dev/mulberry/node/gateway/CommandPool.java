@@ -36,6 +36,9 @@ final class CommandPool {
 
     PendingCommand acquireCommand(Session session, DirectBuffer engineCommand, int length) {
         PendingCommand command = freeCommands.isEmpty() ? new PendingCommand() : freeCommands.pop();
+        if (length > command.bytes.length) {
+            command.bytes = new byte[length];
+        }
         engineCommand.getBytes(0, command.bytes, 0, length);
         command.length = length;
         command.transmitted = false;

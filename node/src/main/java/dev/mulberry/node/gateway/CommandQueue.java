@@ -3,6 +3,7 @@ package dev.mulberry.node.gateway;
 import dev.mulberry.node.feed.BatchWriter;
 import dev.mulberry.node.feed.Cursor;
 import dev.mulberry.node.feed.ReportWriter;
+import dev.mulberry.node.runtime.Transport;
 import dev.mulberry.protocol.EarlierCopy;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.MassCancelAcceptedEncoder;
@@ -172,7 +173,7 @@ final class CommandQueue {
         }
         while (!hasBacklog
                 && !unsent.isEmpty()
-                && hasRoomInFlight()
+                && hasRoom(batch)
                 && unsent.element().tryEnterWindow(accountWindowSize)) {
             writeCommand(batch, unsent.remove());
         }
@@ -183,7 +184,7 @@ final class CommandQueue {
             throttled.addCommand(unsent.remove(), released);
         }
         throttled.releaseCommands(released, firstNumber, nextNumber);
-        while (!released.isEmpty() && hasRoomInFlight()) {
+        while (!released.isEmpty() && hasRoom(batch)) {
             writeCommand(batch, released.remove());
         }
         hasBacklog = held.size() + throttled.getSize() + released.size() > 0;
@@ -277,6 +278,11 @@ final class CommandQueue {
             return;
         }
         scanHeldCommands();
+    }
+
+    /** A whole window of commands with long client texts would exceed the transport's limit. */
+    private boolean hasRoom(BatchWriter batch) {
+        return hasRoomInFlight() && batch.getLength() < Transport.MAX_MESSAGE_BYTES / 2;
     }
 
     private boolean hasRoomInFlight() {

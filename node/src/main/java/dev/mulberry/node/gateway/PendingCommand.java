@@ -11,7 +11,8 @@ final class PendingCommand {
     static final long UNKNOWN_POSITION = -1;
     static final long NO_TARGET = 0;
 
-    private static final int MAX_COMMAND_BYTES = 80;
+    /** Enough for any command without client texts. */
+    private static final int INITIAL_CAPACITY_BYTES = 80;
 
     /** Counts the commands of one mass cancel, its withdrawals included, that shards have yet to apply. */
     static final class MassCancelProgress {
@@ -37,7 +38,7 @@ final class PendingCommand {
     }
 
     /** The engine command. */
-    final byte[] bytes = new byte[MAX_COMMAND_BYTES];
+    byte[] bytes = new byte[INITIAL_CAPACITY_BYTES];
     /** What this site must have committed before the command may run. All zeros for a cancel. */
     final Cursor requiredCursor = new Cursor();
 

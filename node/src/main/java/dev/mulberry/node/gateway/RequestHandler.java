@@ -21,6 +21,7 @@ import dev.mulberry.protocol.WithdrawRequestDecoder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import org.agrona.sbe.MessageDecoderFlyweight;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,6 +94,7 @@ final class RequestHandler {
             Rejection ruleRejection =
                     checkRules(session, post.instrumentId(), post.price(), post.quantity(), post.resend());
             commands.setSenderFields(post.senderTag(), post.expiryTimestamp());
+            length = appendClientReference(length, post);
             PendingCommand command = createCommand(session, post.requestId(), post.instrumentId(), length, false);
             command.ruleRejection = ruleRejection;
             routeCommand(shardId, command, checksEarlierCopy);
@@ -150,6 +152,7 @@ final class RequestHandler {
             Rejection ruleRejection =
                     checkRules(session, order.instrumentId(), order.price(), order.quantity(), order.resend());
             commands.setSenderFields(order.senderTag(), order.expiryTimestamp());
+            length = appendClientReference(length, order);
             PendingCommand command = createCommand(session, order.requestId(), order.instrumentId(), length, false);
             command.ruleRejection = ruleRejection;
             routeCommand(shardId, command, checksEarlierCopy);
@@ -313,6 +316,12 @@ final class RequestHandler {
         }
         commands.setRejectionReason(rejection.getReason());
         return null;
+    }
+
+    /** The client's texts are all that follows the block of {@code request}. */
+    private int appendClientReference(int commandLength, MessageDecoderFlyweight request) {
+        int textLength = request.offset() + request.sbeDecodedLength() - request.limit();
+        return commands.appendClientReference(commandLength, request.buffer(), request.limit(), textLength);
     }
 
     private PendingCommand createCommand(

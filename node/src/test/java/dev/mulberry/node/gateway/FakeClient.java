@@ -81,6 +81,11 @@ final class FakeClient implements ClientConnection {
     <T extends MessageEncoderFlyweight> FakeClient sendMessage(T encoder, Consumer<T> fields) {
         FrameWriter writer = new FrameWriter();
         fields.accept(writer.beginFrame(encoder));
+        if (encoder instanceof OrderEncoder order && order.encodedLength() == OrderEncoder.BLOCK_LENGTH) {
+            order.clientOrderId("").clientAccount("").parties("");
+        } else if (encoder instanceof PostEncoder post && post.encodedLength() == PostEncoder.BLOCK_LENGTH) {
+            post.clientOrderId("").clientAccount("").parties("");
+        }
         writer.endFrame(encoder);
         sendBytes(outputFilter.apply(FakeVenue.copyBytes(writer.getBuffer(), 0, writer.getLength())));
         return this;

@@ -163,7 +163,10 @@ public final class GatewayBenchmark implements TimeSource, Transport {
                     .side(Side.BUY)
                     .timeInForce(TimeInForce.IOC)
                     .price(FakeClient.PRICE)
-                    .quantity(10));
+                    .quantity(10)
+                    .clientOrderId("")
+                    .clientAccount("")
+                    .parties(""));
             deliverRequest(random.nextInt(DEALER_COUNT, SESSION_COUNT));
         }
         for (int count = drawCount(AMENDS_PER_TICK); count > 0; count--) {
