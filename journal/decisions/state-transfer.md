@@ -10,7 +10,8 @@ can be missing, old or damaged, and the history can be a thousand times larger t
 1. **One transfer that sends snapshot and history together.** A damaged history block would then discard a good log and
    snapshot, and count as a lost disk in the restart rule. Rejected before it was built.
 2. **Install the snapshot, and fetch the history afterwards.** Redundancy returns sooner. But Raft would count the replica
-   as a full copy, and an operator who replaces three disks in a row would lose history. Rejected.
+   as a full copy, and an operator who replaces three disks in a row would lose history. Rejected at first, and
+   [later built](snapshot-first-recovery.md) for empty replicas.
 3. **Two independent fetchers and one condition.** Chosen. All replicas derive the same events, so the history files may be
    ahead of or behind the state machine: an event that is already there is skipped, and a missing one is fetched. A fetched
    snapshot is installed only when the history has reached it. Damage found at start, damage found by a later read, a

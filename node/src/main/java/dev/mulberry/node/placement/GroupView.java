@@ -9,6 +9,7 @@ import java.util.List;
  * One group that has a leader, as the planners see it.
  *
  * @param upToDateNodeIds the members that keep up with the leader and hold the whole history
+ * @param followingNodeIds the members that keep up with the leader, with or without the history
  * @param load a positive weight; see {@link LoadEstimator}
  * @param longTermLoad the same over a longer time, by which replicas are balanced
  */
@@ -17,10 +18,11 @@ record GroupView(
         int leaderId,
         Configuration members,
         List<Integer> upToDateNodeIds,
+        List<Integer> followingNodeIds,
         double load,
         double longTermLoad) {
     GroupView withLongTermLoad() {
-        return new GroupView(group, leaderId, members, upToDateNodeIds, longTermLoad, longTermLoad);
+        return new GroupView(group, leaderId, members, upToDateNodeIds, followingNodeIds, longTermLoad, longTermLoad);
     }
 
     /** The control group has almost no load, and moving it would interrupt the planning itself. */

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 /**
  * Plans one round of replica moves. A move adds a learner, promotes it once it holds the log and the history, and only
  * then removes a voter, so a group never has fewer copies than before. A group with too few voters keeps them all.
+ * Only the successor of a voter that is down is promoted before it has the history, and only while a running voter has that.
  * Voters are spread over the zones first, and balanced by load only among equally good zones.
  */
 final class ReplicaPlanner {
@@ -153,14 +154,18 @@ final class ReplicaPlanner {
         }
         int departingId = pickDepartingVoter(group, List.of(learnerId));
         loads.removeGroup(group, departingId);
-        if (!group.upToDateNodeIds().contains(learnerId)) {
+        boolean isDepartingDown = site.getNode(departingId).needsEvacuation()
+                && !group.followingNodeIds().contains(departingId);
+        boolean mayFetchHistoryAsVoter = isDepartingDown
+                && site.getNode(departingId).isDown()
+                && !site.lacksVoters(group)
+                && !group.getUpToDateVoters().isEmpty()
+                && group.followingNodeIds().contains(learnerId);
+        if (!group.upToDateNodeIds().contains(learnerId) && !mayFetchHistoryAsVoter) {
             return;
         }
         // A surplus voter lets one more failure stop the group: that of any node if the departing voter is down, and
-        // that
-        // of the zone if it shares the learner's. So the removal then follows the promotion at once.
-        boolean isDepartingDown = site.getNode(departingId).needsEvacuation()
-                && !group.upToDateNodeIds().contains(departingId);
+        // that of the zone if it shares the learner's. So the removal then follows the promotion at once.
         boolean isRemovalUrgent = !site.lacksVoters(group)
                 && (isDepartingDown || site.zones().countNeighbors(learnerId, List.of(departingId)) > 0);
         if (isRemovalUrgent && departingId == group.leaderId() && transferLeadership(group)) {
@@ -175,11 +180,22 @@ final class ReplicaPlanner {
     private void finishMove(GroupView group) {
         int departingId = pickDepartingVoter(group, List.of());
         loads.removeGroup(group, departingId);
+        if (!keepsHistoryCopies(group, departingId)) {
+            return;
+        }
         if (departingId == group.leaderId()) {
             var _ = transferLeadership(group);
         } else {
             steps.add(group.createStep(Action.REMOVE_MEMBER, departingId));
         }
+    }
+
+    /** A complete copy leaves only if all that run and stay are complete. Any other leaves only if one is, because it may hold what they lack. */
+    private static boolean keepsHistoryCopies(GroupView group, int departingId) {
+        List<Integer> completeIds = group.getUpToDateVoters();
+        return completeIds.contains(departingId)
+                ? completeIds.containsAll(group.followingNodeIds()) && completeIds.size() > 1
+                : !completeIds.isEmpty();
     }
 
     /** Returns false if no other voter can lead. */

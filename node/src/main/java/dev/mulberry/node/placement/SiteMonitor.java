@@ -110,6 +110,7 @@ final class SiteMonitor {
                 leaderId,
                 new Configuration(group.voters(), group.learners()),
                 upToDateNodeIds,
+                group.upToDateNodeIds(),
                 load,
                 estimator.getLongTermLoad());
     }

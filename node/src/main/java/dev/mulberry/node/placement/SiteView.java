@@ -85,6 +85,7 @@ record SiteView(Topology topology, List<NodeView> nodes, List<GroupView> groups,
                         group.members().getMembers().stream()
                                 .filter(nodeId -> !getNode(nodeId).isDown())
                                 .toList(),
+                        group.followingNodeIds(),
                         group.load(),
                         group.longTermLoad()))
                 .toList();

@@ -31,6 +31,7 @@ final class HistoryFetcher {
     private final Map<PeerLog, IndexAndHash> firstStoredPositions = new HashMap<>();
     private final Map<Integer, Integer> archiveRequestCountsByOrigin = new HashMap<>();
     private long timeoutCount;
+    private int rangeCount;
     private boolean awaitingAnswer;
     private long requestDeadlineNanos;
 
@@ -54,6 +55,11 @@ final class HistoryFetcher {
             timeoutCount++;
         }
         awaitingAnswer = true;
+        if (requests.size() < rangeCount) {
+            // A range is complete, so the most urgent one is next.
+            timeoutCount %= peerIds.size();
+        }
+        rangeCount = requests.size();
         int peerId = peerIds.get(Math.floorMod(timeoutCount, peerIds.size()));
         HistoryRequest request = requests.get(Math.floorMod(timeoutCount / peerIds.size(), requests.size()));
         if (request.fromIndex() == 1) {

@@ -192,7 +192,7 @@ public final class Replica implements ApplyScheduler.Backlog {
         return stateMachine.isUnknownPrefixExpired(origin, getHistory().getLog(origin));
     }
 
-    Optional<String> describeHistoryGap() {
+    Optional<StorageFault> describeHistoryGap() {
         return history.describeGap();
     }
 

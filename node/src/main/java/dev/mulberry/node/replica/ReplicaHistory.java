@@ -22,12 +22,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +40,9 @@ import org.slf4j.LoggerFactory;
  * from a peer. The files may therefore be ahead of the state machine, during a state transfer, or behind it, and
  * damage leaves gaps in them. Events that are already there are skipped, and missing ones that the
  * command log does not replay are fetched from the group's other members.
+ *
+ * <p>A replica or a site that starts from a snapshot leaves all earlier events as a gap, and serves while it fetches them. See
+ * journal/decisions/snapshot-first-recovery.md.
  */
 final class ReplicaHistory {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaHistory.class);
@@ -45,12 +50,17 @@ final class ReplicaHistory {
 
     private static final int MAX_REPLAYED_EVENTS_PER_BLOCK = 1024;
 
+    private static final int MIN_RANGE_EVENT_COUNT = 16_384;
+
+    private record Deferral(List<IndexAndHash> positions, HistoryGap.Cause cause) {}
+
     private final Replica replica;
     private final FileSystem fileSystem;
     private final BackgroundExecutor executor;
     private final HistorySettings settings;
     private final HistoryArchive archive;
     private final HistoryFetcher fetcher;
+    private final GapSchedule gapSchedule;
 
     /** The last index of each origin log that the files must reach. */
     private final long[] requiredIndexes;
@@ -59,6 +69,10 @@ final class ReplicaHistory {
     private final List<EventBatch> replayedGapEvents;
 
     private ShardHistory files;
+
+    /** Waits until the files are open. */
+    private @Nullable Deferral pendingDeferral;
+
     private int pendingOpenCount;
     private int pendingSyncCount;
     private boolean hasUnsyncedFetches;
@@ -76,6 +90,8 @@ final class ReplicaHistory {
         this.settings = host.getNodeContext().getSettings().createHistorySettings();
         this.archive = host.getArchive();
         this.fetcher = new HistoryFetcher(replica, host.getNodeContext());
+        this.gapSchedule = new GapSchedule(
+                positions.size(), host.getNodeContext().getSettings().scaleSize(MIN_RANGE_EVENT_COUNT, 16));
         this.requiredIndexes = new long[positions.size()];
         this.replayedGapEvents =
                 Stream.generate(EventBatch::new).limit(positions.size()).toList();
@@ -100,20 +116,27 @@ final class ReplicaHistory {
         return complete;
     }
 
-    /** Returns whether the files are complete and have no known gap. */
+    /** Returns whether the files are complete and have no known gap, except one that the other sites keep for this whole site. */
     boolean isIntact() {
-        return complete && !hasGaps();
+        return complete && !(hasGaps() && files.hasOwnGaps());
     }
 
-    /** Returns a sentence with the cause and the remedy of one gap, if there is one that an operator should know of. */
-    Optional<String> describeGap() {
+    /** Returns the cause and the remedy of one gap, if there is one that an operator should know of. Damage comes first. */
+    Optional<StorageFault> describeGap() {
         if (!hasGaps()) {
             return Optional.empty();
         }
         return IntStream.range(0, requiredIndexes.length)
                 .boxed()
-                .flatMap(origin -> describeFirstGap(origin).stream())
-                .findFirst();
+                .flatMap(origin ->
+                        files.getLog(origin).getGaps().stream().flatMap(gap -> describeGap(origin, gap).stream()))
+                .min(Comparator.comparing(StorageFault::kind));
+    }
+
+    /** Leaves the events up to {@code positions} that the files lack as gaps, for which neither Raft nor a leadership waits. */
+    void deferEventsThrough(List<IndexAndHash> positions, HistoryGap.Cause cause) {
+        pendingDeferral = new Deferral(positions, cause);
+        appendDeferredGaps();
     }
 
     void requirePositions(List<IndexAndHash> positions) {
@@ -151,6 +174,7 @@ final class ReplicaHistory {
 
     void delete() {
         Arrays.fill(requiredIndexes, 0);
+        pendingDeferral = null;
         reopenFiles(() -> {
             ShardHistory.delete(fileSystem, replica.getGroup(), requiredIndexes.length);
             return openFiles(Collections.nCopies(requiredIndexes.length, IndexAndHash.START));
@@ -158,6 +182,13 @@ final class ReplicaHistory {
     }
 
     void onData(HistoryData data) {
+        if (isOpen(data.origin())
+                && gapSchedule.trySplitGap(
+                        data.origin(),
+                        files.getLog(data.origin()),
+                        data.events().getFirst())) {
+            fetcher.onProgress();
+        }
         if (isOpen(data.origin())
                 && fillGaps(data.origin(), data.events()::get, data.events().size())) {
             fetcher.resetArchiveRequestCount(data.origin());
@@ -233,25 +264,59 @@ final class ReplicaHistory {
         return fetcher.getDeadlineNanos();
     }
 
-    private Optional<String> describeFirstGap(int origin) {
-        OriginLog log = files.getLog(origin);
+    private Optional<StorageFault> describeGap(int origin, HistoryGap gap) {
+        String events = "events " + gap.getFirstIndex() + " to " + gap.last().index() + " of "
+                + ShardHistory.formatDirectory(replica.getGroup(), origin);
+        return switch (gap.cause()) {
+            case DAMAGED ->
+                describeDamage(origin, events)
+                        .map(description -> new StorageFault(StorageFault.Kind.HISTORY_DAMAGED, description));
+            case DEFERRED ->
+                Optional.of(
+                        new StorageFault(
+                                StorageFault.Kind.HISTORY_INCOMPLETE,
+                                events
+                                        + " precede the snapshot that it started from, and it is fetching them. Until it has them, replace no other disk of the site."));
+            case INHERITED ->
+                Optional.of(
+                        new StorageFault(
+                                StorageFault.Kind.HISTORY_INCOMPLETE,
+                                events
+                                        + " precede the snapshot that its site started from, and it is fetching them. Until it has them, read older history at another site, and keep that site's disks."));
+        };
+    }
+
+    private Optional<String> describeDamage(int origin, String events) {
+        if (!files.getLog(origin).isStartUnknown()) {
+            return Optional.of(
+                    events
+                            + " are damaged or missing, and it fetches them from its peers. If this lasts, no running peer has them: start the other nodes, or restore the file from a backup.");
+        }
         List<String> awaitedNames = fetcher.listUnresponsivePeers(origin).stream()
                 .map(NodeId::formatName)
                 .toList();
-        if (log.getGaps().isEmpty() || (log.isStartUnknown() && awaitedNames.isEmpty())) {
-            return Optional.empty();
-        }
-        HistoryGap gap = log.getGaps().getFirst();
-        String events = "events " + gap.getFirstIndex() + " to " + gap.last().index() + " of "
-                + ShardHistory.formatDirectory(replica.getGroup(), origin);
-        return Optional.of(
-                log.isStartUnknown()
-                        ? events
+        return awaitedNames.isEmpty()
+                ? Optional.empty()
+                : Optional.of(
+                        events
                                 + " were archived by an earlier release or are missing, and history_retention_hours does not cover them. It waits for "
                                 + String.join(" and ", awaitedNames)
-                                + ", which may hold the only copy. Start each such node or, if it is lost, start it on an empty data directory or run `mulberry node remove` for it."
-                        : events
-                                + " are damaged or missing, and it fetches them from its peers. If this lasts, no running peer has them: start the other nodes, or restore the file from a backup.");
+                                + ", which may hold the only copy. Start each such node or, if it is lost, start it on an empty data directory or run `mulberry node remove` for it.");
+    }
+
+    private void appendDeferredGaps() {
+        if (pendingDeferral == null || pendingOpenCount > 0) {
+            return;
+        }
+        for (int origin = 0; origin < requiredIndexes.length; origin++) {
+            IndexAndHash position = pendingDeferral.positions().get(origin);
+            if (position.index() > files.getLog(origin).getLastIndex()) {
+                files.getLog(origin).appendGap(position, pendingDeferral.cause());
+                mayHaveGaps = true;
+            }
+        }
+        pendingDeferral = null;
+        replica.requestPoll();
     }
 
     private boolean isOpen(int origin) {
@@ -306,7 +371,10 @@ final class ReplicaHistory {
         return block;
     }
 
-    /** Repairs the gaps before a peer's start from the peers' archives, so that this node's is complete too. Failing that, it skips them. */
+    /**
+     * Repairs the gaps before a peer's start from the peers' archives, so that this node's is complete too. Failing that, it skips them.
+     * A new replica skips them at once, because its peers keep the site's archive.
+     */
     private void resolveExpiredGaps(int peerId, int origin, IndexAndHash peerStart) {
         OriginLog log = files.getLog(origin);
         for (HistoryGap gap : log.getGaps()) {
@@ -314,7 +382,12 @@ final class ReplicaHistory {
                 break;
             }
             IndexAndHash end = peerStart.index() < gap.last().index() ? peerStart : gap.last();
-            if (!log.isStartUnknown()) {
+            if (!log.isStartUnknown() && gap.cause() != HistoryGap.Cause.DEFERRED) {
+                if (gap.cause() == HistoryGap.Cause.INHERITED && !end.equals(gap.last())) {
+                    log.splitGap(end);
+                    fetcher.onProgress();
+                    return;
+                }
                 if (fetcher.tryRequestFromArchive(peerId, new ArchiveRequest(origin, gap.getFirstIndex()))) {
                     return;
                 }
@@ -357,7 +430,7 @@ final class ReplicaHistory {
         }
     }
 
-    /** Returns a request for each range of missing events. */
+    /** Returns a request for each range of missing events. Those before a starting snapshot wait while a log is short. */
     private List<HistoryRequest> listRequests() {
         List<HistoryRequest> requests = new ArrayList<>();
         for (int origin = 0; origin < requiredIndexes.length; origin++) {
@@ -366,8 +439,13 @@ final class ReplicaHistory {
                 requests.add(new HistoryRequest(origin, log.getLastIndex() + 1));
             }
             for (HistoryGap gap : log.getGaps()) {
-                requests.add(new HistoryRequest(origin, gap.getFirstIndex()));
+                if (gap.cause() == HistoryGap.Cause.DAMAGED) {
+                    requests.add(new HistoryRequest(origin, gap.getFirstIndex()));
+                }
             }
+        }
+        if (!hasShortLog()) {
+            requests.addAll(gapSchedule.listRequests(files));
         }
         return requests;
     }
@@ -431,6 +509,7 @@ final class ReplicaHistory {
             files = opened;
             mayHaveGaps = true;
             pendingOpenCount--;
+            appendDeferredGaps();
             replica.requestPoll();
         });
     }

@@ -10,7 +10,7 @@ import dev.mulberry.raft.RaftStatus;
  * @param leader whether it serves as the group's leader
  * @param awaitingRollbackCheck whether it leads, but takes only cancels until the other sites have answered, or belongs to a
  *     replacement that is importing the history
- * @param historyComplete false while it fetches missing or damaged history from its peers
+ * @param historyComplete false while it fetches history from its peers, unless its whole site started without that
  * @param diskStalled whether it has stored no new entry for seconds because of its disk
  * @param snapshotIndex the log index of its newest durable snapshot
  * @param appliedBytes the size of the entries that it has applied since the node started, a measure of load

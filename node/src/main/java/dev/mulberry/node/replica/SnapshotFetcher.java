@@ -5,6 +5,7 @@ import dev.mulberry.node.replica.TransferMessage.SnapshotOffer;
 import dev.mulberry.node.replica.TransferMessage.SnapshotRequest;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.storage.history.HistoryGap;
 import dev.mulberry.storage.snapshot.SnapshotChunk;
 import java.util.Objects;
 import java.util.Optional;
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One attempt to bring a replica that is behind the leader's retained log up to a snapshot.
  *
- * <p>The snapshot is installed only after the history that leads up to it is durable here too. Raft counts the replica
- * as a full copy from then on, and an operator may go on to replace the next disk.
+ * <p>An empty replica installs the snapshot at once, and fetches the history afterwards. Any other may hold one of the two copies of a
+ * committed entry, which the snapshot would discard, so it first stores the events that it has missed.
  */
 final class SnapshotFetcher {
     private static final long OFFER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -119,6 +120,9 @@ final class SnapshotFetcher {
             advanceTo(Step.FINISHED);
         } else if (advanceTo(Step.FETCHING_HISTORY)) {
             image = received.get();
+            if (replica.getRaftGroup().getLastIndex() == 0) {
+                history.deferEventsThrough(image.historyPositions(), HistoryGap.Cause.DEFERRED);
+            }
             history.requirePositions(image.historyPositions());
         }
     }

@@ -3,6 +3,7 @@ package dev.mulberry.node.replica;
 import dev.mulberry.node.replica.StorageFault.Kind;
 import dev.mulberry.storage.history.HistoryArchive;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -66,13 +67,10 @@ final class StorageMonitor {
     }
 
     private void checkHistory() {
-        for (Replica replica : replicas) {
-            String description = replica.describeHistoryGap().orElse(null);
-            if (description != null) {
-                faults.add(new StorageFault(Kind.HISTORY_DAMAGED, description));
-                return;
-            }
-        }
+        replicas.stream()
+                .flatMap(replica -> replica.describeHistoryGap().stream())
+                .min(Comparator.comparing(StorageFault::kind))
+                .ifPresent(faults::add);
     }
 
     private void checkArchive(HistoryArchive archive, long nowNanos) {

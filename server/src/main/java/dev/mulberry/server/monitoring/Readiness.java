@@ -41,7 +41,7 @@ public record Readiness(boolean ready, String description) {
             return notReady("its data directory belongs to a retired site");
         }
         for (StorageFault fault : node.getReplicaStatuses().getStorageFaults()) {
-            if (fault.kind() != StorageFault.Kind.ARCHIVE_FAILED) {
+            if (fault.kind() == StorageFault.Kind.DISK_STALLED || fault.kind() == StorageFault.Kind.HISTORY_DAMAGED) {
                 return notReady(fault.description());
             }
         }

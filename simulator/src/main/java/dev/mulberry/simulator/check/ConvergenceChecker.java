@@ -51,6 +51,7 @@ public final class ConvergenceChecker {
         return findUnreadyNode(nodes)
                 .or(this::findMissingReplica)
                 .or(this::findLaggingReplica)
+                .or(this::findIncompleteHistory)
                 .or(this::findMissingDelivery)
                 .or(checkers.getMassCancelChecker()::findUnendedRequest)
                 .or(this::findUnfinishedDisconnect);
@@ -164,6 +165,17 @@ public final class ConvergenceChecker {
                 .findFirst()
                 .map(log -> describeReplica(log.replica) + " is at index "
                         + log.replica.getEngine().getLastIndex(log.origin) + ", expected " + log.events.getLast());
+    }
+
+    private Optional<String> findIncompleteHistory() {
+        return getReplicas().stream()
+                .filter(replica -> replica.getHistory().hasGaps())
+                .findFirst()
+                .map(replica -> describeReplica(replica) + " has gaps in its history: "
+                        + IntStream.range(0, settings.getSiteCount())
+                                .mapToObj(origin ->
+                                        replica.getHistory().getLog(origin).getGaps())
+                                .toList());
     }
 
     private Optional<String> findMissingDelivery() {

@@ -2,6 +2,7 @@ package dev.mulberry.simulator.runtime;
 
 import dev.mulberry.node.identity.PeerIdentity;
 import dev.mulberry.node.identity.SiteIdentity;
+import dev.mulberry.node.replica.codec.HistoryDataDecoder;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.MessageHeaders;
 import org.agrona.DirectBuffer;
@@ -35,6 +36,12 @@ public record Message(
 
     public int getDestinationNodeId() {
         return Address.getNodeId(destination);
+    }
+
+    /** Returns whether it is a page of history that a replica has requested. */
+    public boolean isHistoryPage() {
+        return getSchemaId() == HistoryDataDecoder.SCHEMA_ID
+                && MessageHeaders.getTemplateId(bytes, 0) == HistoryDataDecoder.TEMPLATE_ID;
     }
 
     public int getSchemaId() {

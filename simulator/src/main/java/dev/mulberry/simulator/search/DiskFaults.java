@@ -49,6 +49,7 @@ final class DiskFaults {
                 new FaultKind("disk_sync_failure", () -> failSync(choices.chooseNode())),
                 new FaultKind("disk_full", () -> fillDisk(choices.chooseNode())),
                 new FaultKind("disk_empty", () -> loseData(node -> node.replaceDisk(new MemoryFileSystem()))),
+                new FaultKind("disk_empty_with_slow_history", this::rebuildWithSlowHistory),
                 new FaultKind("disk_old", this::restoreBackupLater),
                 new FaultKind("replaced_host_returns", this::replaceHost),
                 new FaultKind("damaged_log", () -> damageFiles("wal/", 8)),
@@ -78,6 +79,29 @@ final class DiskFaults {
                 .setCapacityBytes(node.getDisk().getUsedBytes()
                         + (1L << choices.getRandom().nextInt(20)));
         return node::healAll;
+    }
+
+    /** The node votes, and may lead, while it lacks history. Its power fails during the fetch. */
+    private @Nullable Fault rebuildWithSlowHistory() {
+        SimulatedNode node = choices.chooseNode();
+        if (!reserveDataLoss(node)) {
+            return null;
+        }
+        node.replaceDisk(new MemoryFileSystem());
+        node.start();
+        Fault slowHistory = simulation
+                .getNetwork()
+                .limitBandwidth(
+                        message -> message.isHistoryPage() && message.getDestinationNodeId() == node.getId(),
+                        1L << choices.getRandom().nextInt(12, 18));
+        boolean cutsPower = choices.getRandom().nextBoolean();
+        return () -> {
+            if (cutsPower) {
+                node.cutPower();
+                node.start();
+            }
+            slowHistory.heal();
+        };
     }
 
     /** Copies a disk now, unless an older copy is kept, and returns to the copy when the fault ends. */

@@ -34,10 +34,26 @@ final class GapList {
         gaps.sort(Comparator.comparingLong(HistoryGap::getFirstIndex));
     }
 
+    /** Divides the gap that spans {@code position}, if there is one. */
+    void splitAt(IndexAndHash position) {
+        for (int index = 0; index < gaps.size(); index++) {
+            HistoryGap gap = gaps.get(index);
+            if (gap.contains(position.index()) && gap.contains(position.index() + 1)) {
+                gaps.set(index, new HistoryGap(gap.previous(), position, gap.cause()));
+                gaps.add(index + 1, new HistoryGap(position, gap.last(), gap.cause()));
+                return;
+            }
+        }
+    }
+
+    boolean hasCause(HistoryGap.Cause cause) {
+        return gaps.stream().anyMatch(gap -> gap.cause() == cause);
+    }
+
     /** Removes the events after {@code previous} through {@code last}. No gap may span {@code previous}. */
     void removeRange(IndexAndHash previous, IndexAndHash last) {
         gaps.removeIf(
                 gap -> gap.previous().index() >= previous.index() && gap.last().index() <= last.index());
-        gaps.replaceAll(gap -> gap.contains(last.index()) ? new HistoryGap(last, gap.last()) : gap);
+        gaps.replaceAll(gap -> gap.contains(last.index()) ? new HistoryGap(last, gap.last(), gap.cause()) : gap);
     }
 }

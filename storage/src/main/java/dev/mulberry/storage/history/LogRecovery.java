@@ -48,12 +48,9 @@ final class LogRecovery {
         } else if (expected.index() > 0) {
             directory.recordStartPosition(start);
         }
-        try (StorageFile file = directory.openSegment(segments.getLast())) {
-            file.sync();
-        }
+        syncSegment(segments.getLast());
         Prefix prefix = verifier.readPrefix(segments.getLast(), expected.index());
-        verifyOlderSegments(
-                directory.hasDamageMarker() ? Long.MAX_VALUE : settings.verifiedBytes() - prefix.fileBytes());
+        verifyOlderSegments(settings.verifiedBytes() - prefix.fileBytes());
         return prefix.getLastIndex() < expected.index() ? recoverShortLog(expected) : cutLog(prefix, expected);
     }
 
@@ -72,17 +69,31 @@ final class LogRecovery {
         }
     }
 
-    /** Verifies the segments before the last one, newest first. */
+    /** Verifies the segments before the last one, newest first: {@code budgetBytes} of them, and each that precedes a marked gap. */
     private void verifyOlderSegments(long budgetBytes) throws IOException {
         long verifiedBytes = 0;
         List<Segment> original = List.copyOf(segments);
-        for (int i = original.size() - 2; i >= 0 && verifiedBytes < budgetBytes; i--) {
+        for (int i = original.size() - 2; i >= 0; i--) {
             IndexAndHash end = original.get(i + 1).previous();
+            if (directory
+                    .getGapMarkers()
+                    .mayEndWithin(original.get(i).previous().index(), end.index())) {
+                // Its marker may be deleted now, so the blocks that a killed process fetched must be durable.
+                syncSegment(original.get(i));
+            } else if (verifiedBytes >= budgetBytes) {
+                continue;
+            }
             Prefix prefix = verifier.readPrefix(original.get(i), end.index());
             verifiedBytes += prefix.fileBytes();
             if (prefix.getLastIndex() < end.index()) {
                 gaps.addAll(verifier.isolateDamage(original.get(i), end));
             }
+        }
+    }
+
+    private void syncSegment(Segment segment) throws IOException {
+        try (StorageFile file = directory.openSegment(segment)) {
+            file.sync();
         }
     }
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * block is sealed and lent to a background task that compresses and writes it. The loop reuses a block only after that
  * task has completed. A background read therefore finds on disk every block that has left the tail.
  *
- * <p>Events whose files are damaged or missing form {@linkplain #getGaps gaps}. All other events stay readable, and appends continue.
+ * <p>Events whose files are damaged, missing or not yet fetched form {@linkplain #getGaps gaps}. All other events stay readable, and appends continue.
  */
 public final class OriginLog {
     private static final int MAX_UNWRITTEN_BLOCK_COUNT = 64;
@@ -42,6 +42,7 @@ public final class OriginLog {
     private boolean isVerifying;
     private long verifiedIndex;
     private int pendingRepairCount;
+    private int pendingOwnRepairCount;
     private EventBatch openBlock;
     private IndexAndHash startPosition;
     private long lastIndex;
@@ -109,7 +110,25 @@ public final class OriginLog {
                 && initialSegment.followsTimestampsUpTo(maxTimestamp);
     }
 
-    /** Durably stores {@code block}, which holds the first events of {@code gap} and which the caller must not change. */
+    /** Continues the log after {@code position}, which is beyond its end, and leaves the events up to there as a gap. */
+    public void appendGap(IndexAndHash position, HistoryGap.Cause cause) {
+        if (position.index() <= lastIndex) {
+            throw new IllegalArgumentException(position + " is not after lastIndex " + lastIndex);
+        }
+        HistoryGap gap = new HistoryGap(new IndexAndHash(lastIndex, runningHash), position, cause);
+        sealBlock();
+        resetTail(position);
+        gaps.addAll(List.of(gap));
+        submitRepair(cause, () -> storedLog.appendGap(gap));
+    }
+
+    /** Divides the gap that spans {@code position}, so that its later part can be filled first. */
+    public void splitGap(IndexAndHash position) {
+        gaps.splitAt(position);
+        executor.execute(() -> storedLog.splitGap(position), () -> {});
+    }
+
+    /** Stores {@code block}, which holds the first events of {@code gap} and which the caller must not change. */
     public void fillGap(HistoryGap gap, EventBatch block) {
         if (block.getFirstIndex() != gap.getFirstIndex()
                 || !gap.contains(block.getLastPosition().index())) {
@@ -117,8 +136,7 @@ public final class OriginLog {
         }
         gaps.removeRange(gap.previous(), block.getLastPosition());
         isStartUnknown &= gaps.containsIndex(1);
-        pendingRepairCount++;
-        executor.execute(() -> storedLog.fillGap(gap.previous(), block), () -> pendingRepairCount--);
+        submitRepair(gap.cause(), () -> storedLog.fillGap(gap.previous(), block));
     }
 
     /** Copies the next event into the log. In steady state it allocates only the task that writes a full block. */
@@ -251,8 +269,10 @@ public final class OriginLog {
         }
         advanceStart(position);
         pendingRepairCount++;
+        pendingOwnRepairCount++;
         executor.execute(() -> storedLog.expireThrough(position), () -> {
             pendingRepairCount--;
+            pendingOwnRepairCount--;
             moveExpiredSegments();
         });
     }
@@ -284,6 +304,13 @@ public final class OriginLog {
         return !gaps.isEmpty() || pendingRepairCount > 0;
     }
 
+    /** Like {@link #hasGaps}, but without inherited gaps. */
+    boolean hasOwnGaps() {
+        return gaps.hasCause(HistoryGap.Cause.DAMAGED)
+                || gaps.hasCause(HistoryGap.Cause.DEFERRED)
+                || pendingOwnRepairCount > 0;
+    }
+
     boolean isRepairBacklogged() {
         return pendingRepairCount >= MAX_PENDING_REPAIR_COUNT;
     }
@@ -299,6 +326,16 @@ public final class OriginLog {
 
     void markClosed() {
         isClosed = true;
+    }
+
+    private void submitRepair(HistoryGap.Cause cause, BackgroundExecutor.Action repair) {
+        int ownCount = cause == HistoryGap.Cause.INHERITED ? 0 : 1;
+        pendingRepairCount++;
+        pendingOwnRepairCount += ownCount;
+        executor.execute(repair, () -> {
+            pendingRepairCount--;
+            pendingOwnRepairCount -= ownCount;
+        });
     }
 
     private void advanceStart(IndexAndHash position) {

@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The segment files of one origin log, oldest first. Each change to the set is durable when its method returns. */
 final class SegmentDirectory {
-    /** Its presence makes the next start verify the whole log. */
-    private static final String DAMAGE_MARKER = "/damaged";
 
     /** Holds the position through which events have expired, which tells retention from a missing file. */
     private static final String START_FILE = "/start";
@@ -27,6 +25,7 @@ final class SegmentDirectory {
             new FormatHeader("history start", 0x5453484D, 1, IndexAndHash.SIZE_BYTES);
 
     private final List<Segment> segments;
+    private final GapMarkers gapMarkers;
     private final FileSystem fileSystem;
     private final String logName;
     private final String directory;
@@ -36,7 +35,9 @@ final class SegmentDirectory {
         this.fileSystem = fileSystem;
         logName = formatLogName(shardId, origin);
         directory = ShardHistory.formatDirectory(shardId, origin);
-        segments = fileSystem.listFiles(directory).stream()
+        List<String> fileNames = fileSystem.listFiles(directory);
+        gapMarkers = new GapMarkers(fileSystem, directory, fileNames);
+        segments = fileNames.stream()
                 .map(Segment::parseFileName)
                 .filter(Objects::nonNull)
                 .collect(Collectors.toCollection(ArrayList::new));
@@ -63,8 +64,8 @@ final class SegmentDirectory {
     /** Returns the paths of the log's files, in an order in which they can be removed. */
     List<String> listPaths() {
         return Stream.concat(
-                        Stream.of(directory + START_FILE, directory + DAMAGE_MARKER)
-                                .filter(fileSystem::exists),
+                        Stream.concat(
+                                Stream.of(directory + START_FILE).filter(fileSystem::exists), gapMarkers.streamPaths()),
                         segments.reversed().stream().map(segment -> segment.formatPath(directory)))
                 .toList();
     }
@@ -140,16 +141,8 @@ final class SegmentDirectory {
         segments.remove(segment);
     }
 
-    boolean hasDamageMarker() {
-        return fileSystem.exists(directory + DAMAGE_MARKER);
-    }
-
-    void createDamageMarker() throws IOException {
-        writeFile(directory + DAMAGE_MARKER, new byte[0]);
-    }
-
-    void deleteDamageMarker() throws IOException {
-        fileSystem.delete(directory + DAMAGE_MARKER);
+    GapMarkers getGapMarkers() {
+        return gapMarkers;
     }
 
     private @Nullable IndexAndHash readStartPosition() throws IOException {

@@ -44,7 +44,7 @@ final class SegmentVerifier {
      * segment, so that every gap lies between two segments. The damaged bytes stay behind the end of the earlier one.
      */
     List<HistoryGap> isolateDamage(Segment segment, IndexAndHash end) throws IOException {
-        directory.createDamageMarker();
+
         if (!directory.hasFile(segment)) {
             directory.deleteSegment(segment);
             return List.of(new HistoryGap(segment.previous(), end));

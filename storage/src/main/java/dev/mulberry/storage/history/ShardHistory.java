@@ -93,6 +93,11 @@ public final class ShardHistory {
         return false;
     }
 
+    /** Like {@link #hasGaps}, but without the gaps that the whole site has {@linkplain HistoryGap.Cause#INHERITED inherited}. */
+    public boolean hasOwnGaps() {
+        return Arrays.stream(logs).anyMatch(OriginLog::hasOwnGaps);
+    }
+
     /** Like {@link #isBacklogged}, for {@link OriginLog#fillGap}. */
     public boolean isRepairBacklogged() {
         return Arrays.stream(logs).anyMatch(OriginLog::isRepairBacklogged);

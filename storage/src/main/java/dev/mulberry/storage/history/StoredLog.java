@@ -36,6 +36,9 @@ final class StoredLog {
 
     private @Nullable RepairSegment repair;
 
+    /** The file of {@link #repair}, open only while it has unsynced blocks. */
+    private @Nullable StorageFile unsyncedRepairFile;
+
     StoredLog(SegmentDirectory directory, HistorySettings settings, IndexAndHash expected) throws IOException {
         this.directory = directory;
         segments = directory.getSegments();
@@ -45,9 +48,11 @@ final class StoredLog {
         LogRecovery.Result recovery = new LogRecovery(directory, settings).recoverLog(expected);
         lastPosition = recovery.end();
         isLastSegmentAppendable = recovery.isLastSegmentAppendable();
-        gaps.addAll(recovery.gaps());
+        gaps.addAll(recovery.gaps().stream()
+                .map(directory.getGapMarkers()::restoreCause)
+                .toList());
         hadExpiredSegments = directory.hasExpiredSegments();
-        deleteMarkerIfRepaired();
+        recordGaps();
     }
 
     String getName() {
@@ -94,13 +99,11 @@ final class StoredLog {
         lastPosition = block.getLastPosition();
     }
 
-    /** Makes all appended blocks durable, and leaves no file open. */
+    /** Makes all appended and fetched blocks durable, and leaves no file open. */
     void syncBlocks() throws IOException {
-        if (unsyncedFile != null) {
-            unsyncedFile.sync();
-            unsyncedFile.close();
-            unsyncedFile = null;
-        }
+        syncAndClose(unsyncedFile);
+        unsyncedFile = null;
+        syncRepair();
     }
 
     /** Also records where the log starts, because after a snapshot the command log no longer reproduces its first events. */
@@ -111,22 +114,41 @@ final class StoredLog {
         }
     }
 
-    /** Durably stores {@code block}, which holds the first events of the gap after {@code previous}. */
+    /** Continues the log after {@code gap}, which starts at its end. */
+    void appendGap(HistoryGap gap) throws IOException {
+        syncBlocks();
+        directory.recordStartPosition(getStartPosition());
+        gaps.addAll(List.of(gap));
+        recordGaps();
+        lastPosition = gap.last();
+        isLastSegmentAppendable = false;
+    }
+
+    void splitGap(IndexAndHash position) throws IOException {
+        gaps.splitAt(position);
+        recordGaps();
+    }
+
+    /** Stores {@code block}, which holds the first events of the gap after {@code previous}. It is durable if it ends the gap. */
     void fillGap(IndexAndHash previous, EventBatch block) throws IOException {
         directory.recordStartPosition(getStartPosition());
         DirectBuffer stored = BlockCodec.encodeBlock(previous, block, settings);
         if (repair != null && repair.end.equals(previous) && repair.fileBytes < settings.segmentBytes()) {
-            try (StorageFile file = directory.openSegment(repair.segment)) {
-                file.write(repair.fileBytes, stored.byteArray(), 0, stored.capacity());
-                file.sync();
+            if (unsyncedRepairFile == null) {
+                unsyncedRepairFile = directory.openSegment(repair.segment);
             }
+            unsyncedRepairFile.write(repair.fileBytes, stored.byteArray(), 0, stored.capacity());
             repair = new RepairSegment(repair.segment, block.getLastPosition(), repair.fileBytes + stored.capacity());
         } else {
+            syncRepair();
             repair = new RepairSegment(describeSegment(previous, block), block.getLastPosition(), stored.capacity());
             directory.installSegment(repair.segment, Arrays.copyOf(stored.byteArray(), stored.capacity()));
         }
+        int gapCount = gaps.toList().size();
         gaps.removeRange(previous, block.getLastPosition());
-        deleteMarkerIfRepaired();
+        if (gaps.toList().size() < gapCount) {
+            recordGaps();
+        }
     }
 
     /** Expires the events through {@code position}, which is the start of a segment, in a gap, or after the last event. */
@@ -144,7 +166,7 @@ final class StoredLog {
             lastPosition = position;
         }
         gaps.removeRange(IndexAndHash.START, position);
-        deleteMarkerIfRepaired();
+        recordGaps();
     }
 
     /**
@@ -201,7 +223,8 @@ final class StoredLog {
         if (page.isFinished()) {
             return List.of();
         }
-        if (gaps.containsIndex(page.getNextIndex())) {
+        // The read may have overtaken the task that appends a gap.
+        if (gaps.containsIndex(page.getNextIndex()) || page.getNextIndex() > lastPosition.index()) {
             page.setStatus(HistoryPage.Status.UNAVAILABLE);
             return List.of();
         }
@@ -234,12 +257,24 @@ final class StoredLog {
         isLastSegmentAppendable &= segmentIndex < segments.size() - 1;
         List<HistoryGap> newGaps = verifier.isolateDamage(segments.get(segmentIndex), getEndPosition(segmentIndex));
         gaps.addAll(newGaps);
+        recordGaps();
         return newGaps;
     }
 
-    private void deleteMarkerIfRepaired() throws IOException {
-        if (gaps.isEmpty()) {
-            directory.deleteDamageMarker();
+    private void recordGaps() throws IOException {
+        syncRepair();
+        directory.getGapMarkers().recordGaps(gaps.toList());
+    }
+
+    private void syncRepair() throws IOException {
+        syncAndClose(unsyncedRepairFile);
+        unsyncedRepairFile = null;
+    }
+
+    private static void syncAndClose(@Nullable StorageFile file) throws IOException {
+        if (file != null) {
+            file.sync();
+            file.close();
         }
     }
 
