@@ -9,16 +9,21 @@ import dev.mulberry.engine.ledger.Escrow;
 import dev.mulberry.engine.ledger.PendingRequests;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.matching.SearchLimit;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.SumTrees;
 import dev.mulberry.protocol.Side;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /** Answers reads. A read runs on one replica only, so it must not change the state, not even to apply a transition. */
 final class ShardQueries {
+    /** As many as an order's search examines. */
+    private static final int MAX_SCREENED_POSTINGS = SearchLimit.LONG_WALK_ROWS;
+
     private final ShardState state;
     private final Postings postings;
     private final SumTrees trees;
@@ -50,6 +55,30 @@ final class ShardQueries {
             postingCount += levelCount;
             posting = trees.findByPrefixSum(book, Postings.WEIGHT_OFFERED, postingCount);
         }
+        return levels;
+    }
+
+    /** Sums the postings one by one. If {@link #MAX_SCREENED_POSTINGS} do not reach the end of a level, it is the last and incomplete. */
+    List<BookLevel> getPermittedBookLevels(
+            int instrumentId, Side side, int maxLevelCount, int clientFirmId, LongConsumer rowCountConsumer) {
+        if (!state.mayBlockFirm(clientFirmId)) {
+            return getBookLevels(instrumentId, side, maxLevelCount);
+        }
+        List<BookLevel> levels = new ArrayList<>();
+        int posting = trees.findFirstWeighted(state.books().findBook(instrumentId, side), Postings.WEIGHT_OFFERED);
+        int count = 0;
+        for (; posting != NO_ROW && count < MAX_SCREENED_POSTINGS; count++) {
+            if (!state.isBlocked(clientFirmId, posting)) {
+                long price = postings.getPrice(posting);
+                boolean startsLevel = levels.isEmpty() || levels.getLast().price() != price;
+                if (startsLevel && levels.size() == maxLevelCount) {
+                    break;
+                }
+                levels.add(addPosting(startsLevel ? new BookLevel(price, 0, 0, 0) : levels.removeLast(), posting));
+            }
+            posting = trees.findNextWeighted(posting, Postings.WEIGHT_OFFERED);
+        }
+        rowCountConsumer.accept(count);
         return levels;
     }
 
@@ -103,6 +132,18 @@ final class ShardQueries {
             }
         }
         return lastRow == pending.getLastRow() ? 0 : lastRow;
+    }
+
+    private BookLevel addPosting(BookLevel level, int posting) {
+        long venueQuantity = level.venueQuantity();
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            venueQuantity += trees.getWeight(posting, site);
+        }
+        return new BookLevel(
+                level.price(),
+                level.localQuantity() + trees.getWeight(posting, Postings.WEIGHT_TRADABLE),
+                venueQuantity,
+                level.postingCount() + 1);
     }
 
     private long sumAtRank(int book, int weight, long rank) {

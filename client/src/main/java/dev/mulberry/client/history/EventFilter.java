@@ -18,6 +18,7 @@ public enum EventFilter {
             "MIN_FILL_SET",
             "CUTOFFS_APPLIED",
             "QUOTA_REQUESTED",
+            "FIRM_QUOTA_REQUESTED",
             "FILLS_CLAIMED",
             "TRANSFER",
             "PARK",

@@ -67,7 +67,8 @@ public final class BlockClaims {
                 .set(EventField.QUANTITY, order.getRemaining())
                 .set(EventField.MIN_QUANTITY, order.getRequiredQuantity())
                 .set(EventField.PRIORITY_TIMESTAMP, orders.getTimestamp(row))
-                .set(EventField.SITE, excludedSite));
+                .set(EventField.SITE, excludedSite)
+                .set(EventField.FIRM_ID, order.getFirmId()));
         return requester.computeRetryNanos(row, RETRY_MARGIN_NANOS);
     }
 

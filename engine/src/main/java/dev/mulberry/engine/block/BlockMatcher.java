@@ -83,11 +83,13 @@ public final class BlockMatcher {
         if (match.isTruncated()) {
             return search.needsLongSearch() ? Result.SUSPENDED : Result.MATCH_SHARES;
         }
+
+        long bestTakenRank = match.findBestTakenRank(order.getFirmId());
         int fillCount = logFills(order, coveredCount);
         if (fillCount < match.getFillCount()) {
             return fillCount == 0 || fillCount == coveredCount ? Result.CLAIM : Result.SUSPENDED;
         }
-        return match.getBestTakenRank() <= order.getLimitRank() ? Result.YIELD : Result.MATCH_SHARES;
+        return bestTakenRank <= order.getLimitRank() ? Result.YIELD : Result.MATCH_SHARES;
     }
 
     private boolean isCoveredByBestPosting(Order order) {
@@ -95,7 +97,8 @@ public final class BlockMatcher {
         long remaining = order.getRemaining();
         return best == NO_ROW
                 || (escrow.computeLocalFillQuantity(best, remaining, remaining) == remaining
-                        && !state.withdrawals().coversPosting(best));
+                        && !state.withdrawals().coversPosting(best)
+                        && !state.isBlocked(order.getFirmId(), best));
     }
 
     private boolean canClaim(Order order) {
@@ -141,8 +144,9 @@ public final class BlockMatcher {
 
     /** An earlier order may yet fail, so a fill passes over what that would take only within the bound, and never over a local share. */
     private int countCoveredFills(Order order) {
-        boolean followsClaims = match.getBestTakenRank() != Long.MAX_VALUE;
-        long maxRank = order.computeProtectedRank(match.getBestTakenRank());
+        long bestTakenRank = match.findBestTakenRank(order.getFirmId());
+        boolean followsClaims = bestTakenRank != Long.MAX_VALUE;
+        long maxRank = order.computeProtectedRank(bestTakenRank);
         long remaining = order.getRemaining();
         int nextLocal = followsClaims
                 ? postings.getTrees().findFirstWeighted(order.getBook(), Postings.WEIGHT_TRADABLE)
@@ -154,7 +158,7 @@ public final class BlockMatcher {
             if (escrow.computeLocalFillQuantity(posting, remaining, required) != quantity
                     || escrow.hasPredecessorBalances(posting)
                     || postings.getRank(posting) > maxRank
-                    || (followsClaims && posting != nextLocal)) {
+                    || (followsClaims && posting != skipBlockedPostings(order, nextLocal, remaining))) {
                 return fill;
             }
             remaining -= quantity;
@@ -163,6 +167,15 @@ public final class BlockMatcher {
             }
         }
         return match.getFillCount();
+    }
+
+    /** Returns the first posting with a local share, from {@code first}, that the order may trade. The match has visited those that it skips. */
+    private int skipBlockedPostings(Order order, int first, long remaining) {
+        int posting = first;
+        while (posting != NO_ROW && state.isBlocked(order.getFirmId(), posting)) {
+            posting = postings.getTrees().findNextEligible(posting, Postings.WEIGHT_TRADABLE, remaining);
+        }
+        return posting;
     }
 
     /** An order that is not a block prefers several local fills within its bound of {@code shortPosting} to a round trip. */

@@ -49,7 +49,6 @@ final class CentralMatch {
     private int book;
     private int visitedCount;
     private boolean truncated;
-    private long bestTakenRank;
 
     CentralMatch(ShardState state, Matcher matcher, SearchLimit search) {
         this.state = state;
@@ -64,7 +63,7 @@ final class CentralMatch {
         book = newBook;
         visitedCount = 0;
         truncated = false;
-        bestTakenRank = Long.MAX_VALUE;
+
         remainingHoldings.clear();
         for (int index = 0; index < takenPostings.size(); index++) {
             holdingOffsets.remove(takenPostings.getInt(index));
@@ -82,7 +81,7 @@ final class CentralMatch {
                 truncated = true;
                 break;
             }
-            if (!matcher.stopIfUntradable(posting)) {
+            if (!state.isBlocked(claim.firmId, posting) && !matcher.stopIfUntradable(posting)) {
                 matcher.creditReclaimedReserve(posting);
                 remaining -= addFill(claim, posting, remaining);
             }
@@ -108,7 +107,6 @@ final class CentralMatch {
             for (long holding : holdings) {
                 remainingHoldings.addLong(holding);
             }
-            bestTakenRank = Math.min(bestTakenRank, postings.getRank(posting));
         }
     }
 
@@ -117,9 +115,16 @@ final class CentralMatch {
         return truncated;
     }
 
-    /** Returns the best rank of all taken fills, or {@code Long.MAX_VALUE}. */
-    long getBestTakenRank() {
-        return bestTakenRank;
+    /** Returns the best rank of the taken fills whose postings {@code clientFirmId} may trade, or {@code Long.MAX_VALUE}. */
+    long findBestTakenRank(int clientFirmId) {
+        long bestRank = Long.MAX_VALUE;
+        for (int index = 0; index < takenPostings.size(); index++) {
+            int posting = takenPostings.getInt(index);
+            if (!state.isBlocked(clientFirmId, posting)) {
+                bestRank = Math.min(bestRank, postings.getRank(posting));
+            }
+        }
+        return bestRank;
     }
 
     int getFillCount() {

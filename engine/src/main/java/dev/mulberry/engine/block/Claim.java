@@ -7,6 +7,7 @@ import dev.mulberry.engine.matching.Order;
 /** What a waiting order of any site asks of a book. Instances are reused. */
 final class Claim {
     int site;
+    int firmId;
 
     /** The sites whose holdings the order can obtain. */
     int sourceSites;
@@ -21,6 +22,7 @@ final class Claim {
 
     void loadOrder(Order order, long orderTimestamp, int localSite, int localSourceSites) {
         site = localSite;
+        firmId = order.getFirmId();
         sourceSites = localSourceSites;
         timestamp = orderTimestamp;
         limitRank = order.getLimitRank();

@@ -17,6 +17,7 @@ final class RemoteClaims extends KeyedRows {
     private static final RowLayout LAYOUT = KeyedRows.createLayout();
     private static final int SITE = LAYOUT.addInt();
     private static final int SOURCE_SITES = LAYOUT.addInt();
+    private static final int FIRM_ID = LAYOUT.addInt();
     private static final int EXPIRY_NANOS = LAYOUT.addLong();
     private static final int TIMESTAMP = LAYOUT.addLong();
     private static final int LIMIT_RANK = LAYOUT.addLong();
@@ -48,6 +49,7 @@ final class RemoteClaims extends KeyedRows {
         int row = insertRow(book, 0);
         state.books().getRecords().addInt(book, Books.CLAIM_COUNT, 1);
         table.setInt(row, SITE, site);
+        table.setInt(row, FIRM_ID, claimed.getInt(EventField.FIRM_ID));
         table.setInt(row, SOURCE_SITES, Sites.ALL & ~Sites.toSet(claimed.getInt(EventField.SITE)));
         table.set(row, EXPIRY_NANOS, expiryNanos);
         table.set(row, TIMESTAMP, timestamp);
@@ -98,6 +100,7 @@ final class RemoteClaims extends KeyedRows {
 
     void loadClaim(int row, Claim claim) {
         claim.site = table.getInt(row, SITE);
+        claim.firmId = table.getInt(row, FIRM_ID);
         claim.sourceSites = table.getInt(row, SOURCE_SITES) & state.contacts().getAvailableSites();
         claim.timestamp = table.get(row, TIMESTAMP);
         claim.limitRank = table.get(row, LIMIT_RANK);

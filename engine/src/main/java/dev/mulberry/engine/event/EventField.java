@@ -46,6 +46,8 @@ public enum EventField {
     TIMESTAMP_A,
     TIMESTAMP_B,
     TIMESTAMP_C,
+    /** The firm of the order that needs quota, or 0. */
+    FIRM_ID,
     /** For a repeated or deferred mass cancel, the time since a site first accepted it. */
     AGE_MILLIS,
     /** The session that sent a mass cancel, which supersedes its lower ones of that scope; or 0. In OPERATOR_CANCEL, the operator's account. */

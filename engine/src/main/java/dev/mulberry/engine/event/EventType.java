@@ -4,6 +4,7 @@ import static dev.mulberry.engine.event.EventField.ACCOUNT_ID;
 import static dev.mulberry.engine.event.EventField.AGE_MILLIS;
 import static dev.mulberry.engine.event.EventField.EPOCH;
 import static dev.mulberry.engine.event.EventField.FILLED_QUANTITY;
+import static dev.mulberry.engine.event.EventField.FIRM_ID;
 import static dev.mulberry.engine.event.EventField.FLAGS;
 import static dev.mulberry.engine.event.EventField.FORWARDER;
 import static dev.mulberry.engine.event.EventField.INCARNATION;
@@ -195,7 +196,20 @@ public enum EventType {
      * An order that has QUANTITY left, and can use no less than MIN_QUANTITY, waits for the fills that one central book would give it
      * from the postings on SIDE at PRICE or better. SITE is a peer that the origin does not reach, or {@link Event#UNKNOWN_SITE}.
      */
-    FILLS_CLAIMED(72, INSTRUMENT_ID, SIDE, PRICE, QUANTITY, MIN_QUANTITY, PRIORITY_TIMESTAMP, SITE),
+    FILLS_CLAIMED(72, INSTRUMENT_ID, SIDE, PRICE, QUANTITY, MIN_QUANTITY, PRIORITY_TIMESTAMP, SITE, FIRM_ID),
+    /** A QUOTA_REQUESTED for an order of the firm FIRM_ID, which asks only for postings that this firm may trade. */
+    FIRM_QUOTA_REQUESTED(
+            100,
+            INSTRUMENT_ID,
+            SIDE,
+            PRICE,
+            QUANTITY,
+            MIN_QUANTITY,
+            PRIORITY_TIMESTAMP,
+            QUANTITY_A,
+            QUANTITY_B,
+            QUANTITY_C,
+            FIRM_ID),
     /** Moves each item's quantity from the origin's share to the share of SITE. */
     TRANSFER(23, INSTRUMENT_ID, SITE),
     /** Once chosen, moves each item's quantity from the origin's share to its reserve. */

@@ -104,6 +104,7 @@ final class Ledger {
                     POSTINGS_WITHDRAWN,
                     CUTOFFS_APPLIED,
                     QUOTA_REQUESTED,
+                    FIRM_QUOTA_REQUESTED,
                     FILLS_CLAIMED,
                     FRONTIER_MARKER,
                     OPERATOR_CANCEL,

@@ -82,6 +82,17 @@ public record ShardState(
                 && (contacts.getAvailableSites() & Sites.getPeerSet(getLocalSite())) != Sites.EMPTY_SET;
     }
 
+    /** Returns false if the client firm may certainly trade every posting, so that the sums of a book are exact for it. */
+    public boolean mayBlockFirm(int clientFirmId) {
+        return controls.getCounterparties().mayBlockFirm(clientFirmId);
+    }
+
+    /** Returns whether the client firm may not trade {@code posting}. */
+    public boolean isBlocked(int clientFirmId, int posting) {
+        return mayBlockFirm(clientFirmId)
+                && controls.getCounterparties().isBlocked(clientFirmId, postings.getAccountId(posting));
+    }
+
     public PostingState getPostingState(int posting) {
         if (postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED | Postings.FLAG_STOPPED | Postings.FLAG_WITHDRAWN)
                 || withdrawals.coversPosting(posting)) {

@@ -38,6 +38,9 @@ public final class Matcher {
     /** Why the last walk ended. Valid during one call, so not part of the state. */
     private MatchResult walkResult = MatchResult.COMPLETE;
 
+    /** Whether the last walk met a posting that its order may not trade. Valid during one call too. */
+    private boolean passedBlockedPosting;
+
     /** Creates a matcher that passes to {@code fillHandler} the posting of each fill. */
     public Matcher(ShardState state, EventLog log, SearchLimit search, IntConsumer fillHandler) {
         this.state = state;
@@ -63,7 +66,12 @@ public final class Matcher {
                 return search.needsLongSearch() ? MatchResult.SUSPENDED : walkResult;
             }
         }
+        long remainingBefore = order.getRemaining();
         fillOrder(order, maxRank, Math.max(requiredFillCount, WorkBudget.MAX_ROWS_PER_LOOP));
+        if (passedBlockedPosting && order.getRemaining() == remainingBefore && !search.needsLongSearch()) {
+            // A later walk would stop at the same posting.
+            return walkResult;
+        }
         return walkResult == MatchResult.COMPLETE ? MatchResult.COMPLETE : MatchResult.SUSPENDED;
     }
 
@@ -74,7 +82,7 @@ public final class Matcher {
 
     /** Returns whether the shares up to {@code maxRank} cover all that the order has left. */
     public boolean isFillableInFull(Order order, long maxRank) {
-        return state.books().hasMinimums(order.getBook())
+        return state.books().hasMinimums(order.getBook()) || state.mayBlockFirm(order.getFirmId())
                 ? countFills(order, maxRank, order.getRemaining(), MAX_FILLS_TO_MINIMUM) > 0
                 : trees.sumThrough(order.getBook(), Postings.WEIGHT_TRADABLE, maxRank) >= order.getRemaining();
     }
@@ -121,6 +129,7 @@ public final class Matcher {
             long quantity = Math.min(remaining, escrow.getSpendableShare(posting));
             if (escrow.isValidFillSize(posting, quantity)
                     && !escrow.hasPredecessorBalances(posting)
+                    && !state.isBlocked(order.getFirmId(), posting)
                     && !withdrawals.coversPosting(posting)
                     && !suspensions.isOverdue(posting)) {
                 remaining -= quantity;
@@ -149,6 +158,7 @@ public final class Matcher {
     /** Returns the number of fills that reach {@code target}, or 0 if the walk ends first. Logs them if {@code execute} is set. */
     private int walkPostings(Order order, long maxRank, long target, int maxFillCount, boolean execute) {
         walkResult = MatchResult.COMPLETE;
+        passedBlockedPosting = false;
         MatchResult resultAtLimit = MatchResult.OVER_LIMIT;
         long initialRemaining = order.getRemaining();
         long required = order.getRequiredQuantity();
@@ -166,7 +176,9 @@ public final class Matcher {
             creditReclaimedReserve(posting);
             long quantity =
                     escrow.computeLocalFillQuantity(posting, remaining, required - (initialRemaining - remaining));
-            if (quantity == 0 && postings.getMinQuantity(posting) > 0) {
+            if (state.isBlocked(order.getFirmId(), posting)) {
+                passedBlockedPosting = true;
+            } else if (quantity == 0 && postings.getMinQuantity(posting) > 0) {
                 skippedCount++;
             } else if (escrow.hasPredecessorBalances(posting)) {
                 // A scan is removing such shares, so a later walk gets further.

@@ -20,6 +20,7 @@ public final class Order {
     private static final long BPS_PER_UNIT = 10_000;
 
     private int accountId;
+    private int firmId;
     private long requestId;
     private int instrumentId;
     private int book;
@@ -36,6 +37,10 @@ public final class Order {
         accountId = newAccountId;
         requestId = newRequestId;
         instrumentId = newInstrumentId;
+    }
+
+    public void setFirmId(int newFirmId) {
+        firmId = newFirmId;
     }
 
     /** Sets the terms. A FOK order is one whose {@code newMinQuantity} is its whole quantity. */
@@ -60,6 +65,10 @@ public final class Order {
 
     public int getAccountId() {
         return accountId;
+    }
+
+    public int getFirmId() {
+        return firmId;
     }
 
     public long getRequestId() {

@@ -92,6 +92,7 @@ public final class WaitingOrders extends RequestRows {
 
     public Order loadOrder(int row, Order order) {
         order.setIdentity(getAccountId(row), getRequestId(row), getInstrumentId(row));
+        order.setFirmId(controls.getCounterparties().getFirmId(order.getAccountId()));
         order.setTerms(getBook(row), getLimitRank(row), table.get(row, MIN_QUANTITY), isResting(row));
         order.setProgress(table.get(row, FILLED), table.get(row, REMAINING), Event.FLAG_QUEUED);
         order.setWaitTerms(table.getInt(row, QUOTA_WAIT_MILLIS), table.getInt(row, PRICE_PROTECTION_BPS));

@@ -317,13 +317,7 @@ final class OrderExecutor {
             long releaseRank = isRestricted ? maxRank : order.getLimitRank();
             long tradableBefore = sumTradable(order, releaseRank);
             if (requester.planRequest(order, 0, Discount.NONE, /* awaitsBetterPrice= */ false)) {
-                mover.moveBestQuota(
-                        order.getBook(),
-                        releaseRank,
-                        order.getRemaining(),
-                        state.getLocalSite(),
-                        order.getRemaining(),
-                        search);
+                mover.releaseBestReserves(order, releaseRank, order.getRemaining(), search);
             }
             long tradable = sumTradable(order, releaseRank);
             boolean isUnchanged = isRestricted

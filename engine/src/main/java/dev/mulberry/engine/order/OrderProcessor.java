@@ -97,6 +97,7 @@ public final class OrderProcessor {
 
     /** Runs a new, valid order. */
     public void submitOrder(Order order) {
+        order.setFirmId(state.controls().getCounterparties().getFirmId(order.getAccountId()));
         if (state.settings().siteCount() > 1) {
             recordOrder(order.getBook(), state.getLocalSite(), order.getRemaining());
         }
@@ -132,7 +133,7 @@ public final class OrderProcessor {
             return;
         }
         switch (event.getType()) {
-            case QUOTA_REQUESTED -> quotaGranter.serveRequest(origin, event);
+            case QUOTA_REQUESTED, FIRM_QUOTA_REQUESTED -> quotaGranter.serveRequest(origin, event);
             case FILLS_CLAIMED -> claims.recordClaim(origin, event);
             case ORDER_EXPIRED, ORDER_CANCELLED -> claims.recordOrderEnd(origin, event);
             default -> {}

@@ -49,7 +49,7 @@ final class PriceProtection {
         long remaining = order.getRemaining();
         int posting = trees.findFirstWeighted(order.getBook(), Postings.WEIGHT_OFFERED);
         for (int visitedCount = 0; posting != NO_ROW && search.tryVisitRow(visitedCount); visitedCount++) {
-            if (matcher.stopIfUntradable(posting)) {
+            if (state.isBlocked(order.getFirmId(), posting) || matcher.stopIfUntradable(posting)) {
                 posting = trees.findNextWeighted(posting, Postings.WEIGHT_OFFERED);
                 continue;
             }
@@ -68,14 +68,15 @@ final class PriceProtection {
                 }
             }
             remaining -= escrow.isValidFillSize(posting, spendable) ? spendable : 0;
-            posting = remaining > 0 ? findNextCandidate(order.getBook(), posting, remaining) : NO_ROW;
+            posting = remaining > 0 ? findNextCandidate(order, posting, remaining) : NO_ROW;
         }
         return NO_ROW;
     }
 
-    /** Without minimums, the peers' quota is summed by price, so the rest of a price level matters only where this site holds some. */
-    private int findNextCandidate(int book, int posting, long remaining) {
-        if (state.books().hasMinimums(book)) {
+    /** Without minimums and blocks, the peers' quota is summed by price, so the rest of a price level matters only where this site holds some. */
+    private int findNextCandidate(Order order, int posting, long remaining) {
+        int book = order.getBook();
+        if (examinesEachPosting(order)) {
             return trees.findNextEligible(posting, Postings.WEIGHT_OFFERED, remaining);
         }
         long rank = postings.getRank(posting);
@@ -93,14 +94,15 @@ final class PriceProtection {
                 ? escrow.getHolding(posting, localSite) - escrow.getSpendableShare(posting)
                 : 0;
         if (waitsForRoundTrip && policies.getCurrent().allowsGathering()) {
-            quantity += getUnsoldHolding(order.getBook(), posting, Sites.getFirstPeer(localSite))
-                    + getUnsoldHolding(order.getBook(), posting, Sites.getSecondPeer(localSite));
+            quantity += getUnsoldHolding(order, posting, Sites.getFirstPeer(localSite))
+                    + getUnsoldHolding(order, posting, Sites.getSecondPeer(localSite));
         }
         return quantity;
     }
 
     /** Returns what {@code peer} holds at the posting's price, or 0 if it is unavailable or will have sold that before a request arrives. */
-    private long getUnsoldHolding(int book, int posting, int peer) {
+    private long getUnsoldHolding(Order order, int posting, int peer) {
+        int book = order.getBook();
         if (!state.contacts().isAvailable(peer)) {
             return 0;
         }
@@ -109,6 +111,10 @@ final class PriceProtection {
                 && holding <= policies.getCurrent().estimateSales(book, peer, Discount.FILLS)) {
             return 0;
         }
-        return state.books().hasMinimums(book) ? escrow.getHolding(posting, peer) : holding;
+        return examinesEachPosting(order) ? escrow.getHolding(posting, peer) : holding;
+    }
+
+    private boolean examinesEachPosting(Order order) {
+        return state.books().hasMinimums(order.getBook()) || state.mayBlockFirm(order.getFirmId());
     }
 }

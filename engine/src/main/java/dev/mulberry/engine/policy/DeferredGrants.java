@@ -8,7 +8,7 @@ import dev.mulberry.engine.state.RowQueue;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.Table;
 
-/** The quota requests that wait for the policy's next transfer time, merged per book and requester. */
+/** The quota requests that wait for the policy's next transfer time, merged per book, requester and client firm. */
 final class DeferredGrants {
     private static final RowLayout LAYOUT = KeyedRows.createLayout();
     private static final int DUE_NANOS = LAYOUT.addLong();
@@ -21,6 +21,7 @@ final class DeferredGrants {
     static final class Grant {
         int book;
         int requester;
+        int firmId;
         long limitRank;
         long orderQuantity;
         long quantity;
@@ -38,9 +39,10 @@ final class DeferredGrants {
     }
 
     void add(Grant grant, long dueNanos) {
-        int row = rows.findRow(grant.book, grant.requester);
+        long key = ((long) grant.firmId << Integer.SIZE) | grant.requester;
+        int row = rows.findRow(grant.book, key);
         if (row == NO_ROW) {
-            row = rows.insertRow(grant.book, grant.requester);
+            row = rows.insertRow(grant.book, key);
             table.set(row, DUE_NANOS, dueNanos);
             table.set(row, LIMIT_RANK, grant.limitRank);
             table.set(row, TIMESTAMP, grant.timestamp);
@@ -60,6 +62,7 @@ final class DeferredGrants {
         int row = (int) queue.removeHead();
         grant.book = (int) rows.getFirstKey(row);
         grant.requester = (int) rows.getSecondKey(row);
+        grant.firmId = (int) (rows.getSecondKey(row) >>> Integer.SIZE);
         grant.limitRank = table.get(row, LIMIT_RANK);
         grant.orderQuantity = table.get(row, ORDER_QUANTITY);
         grant.quantity = table.get(row, QUANTITY);

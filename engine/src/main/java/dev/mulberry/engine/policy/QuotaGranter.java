@@ -33,6 +33,7 @@ public final class QuotaGranter {
     private static final int CLAIM_TIMESTAMP = CLAIM_LAYOUT.addLong();
     private static final int CLAIM_LIMIT_RANK = CLAIM_LAYOUT.addLong();
     private static final int CLAIM_QUANTITY = CLAIM_LAYOUT.addLong();
+    private static final int CLAIM_FIRM_ID = CLAIM_LAYOUT.addInt();
 
     private final ShardState state;
     private final SumTrees trees;
@@ -60,6 +61,9 @@ public final class QuotaGranter {
     /** Likewise, this site's quota within the widest of their limits. */
     private long maxUsableQuantity;
 
+    /** Likewise, whether one of them may not trade some posting within its limit. */
+    private boolean hasBlockedOrder;
+
     public QuotaGranter(
             ShardState state,
             WaitingOrders orders,
@@ -85,13 +89,14 @@ public final class QuotaGranter {
         localSite = state.getLocalSite();
     }
 
-    /** Answers an imported QUOTA_REQUESTED event.  */
+    /** Answers an imported QUOTA_REQUESTED or FIRM_QUOTA_REQUESTED event. */
     public void serveRequest(int requester, Event request) {
         grant.book = state.books().findBook(request.getInstrumentId(), request.getSide());
         if (grant.book == NO_ROW) {
             return;
         }
         grant.requester = requester;
+        grant.firmId = request.getInt(EventField.FIRM_ID);
         grant.limitRank = Books.computeRank(request.getSide(), request.get(EventField.PRICE));
         grant.timestamp = request.get(EventField.PRIORITY_TIMESTAMP);
         grant.orderQuantity = request.get(EventField.QUANTITY);
@@ -127,6 +132,7 @@ public final class QuotaGranter {
         }
         grant.book = book;
         grant.requester = (int) claims.get(book, CLAIM_SITE);
+        grant.firmId = claims.getInt(book, CLAIM_FIRM_ID);
         grant.limitRank = claims.get(book, CLAIM_LIMIT_RANK);
         grant.timestamp = claims.get(book, CLAIM_TIMESTAMP);
         grant.orderQuantity = claims.get(book, CLAIM_QUANTITY);
@@ -144,6 +150,7 @@ public final class QuotaGranter {
             claims.set(book, CLAIM_TIMESTAMP, timestamp);
             claims.set(book, CLAIM_LIMIT_RANK, limitRank);
             claims.set(book, CLAIM_QUANTITY, required);
+            claims.setInt(book, CLAIM_FIRM_ID, grant.firmId);
         }
     }
 
@@ -188,6 +195,7 @@ public final class QuotaGranter {
                     grant.book,
                     grant.limitRank,
                     grant.orderQuantity,
+                    grant.firmId,
                     grant.requester,
                     Math.min(grant.quantity, surplus - withheld),
                     search);
@@ -199,6 +207,7 @@ public final class QuotaGranter {
     private long computeWithheldQuantity() {
         olderQuantity = 0;
         maxUsableQuantity = 0;
+        hasBlockedOrder = false;
         int row = orders.findBest(grant.book);
         for (int count = 0; row != NO_ROW && count < MAX_EXAMINED_ROWS; count++) {
             state.budget().spendRows(1);
@@ -213,8 +222,11 @@ public final class QuotaGranter {
             addIfFillable(row);
             row = orders.findNextGathering(row);
         }
-        // With minimums, the older order needs particular postings, and giving any away could undo its gathering.
-        return state.books().hasMinimums(grant.book) ? maxUsableQuantity : Math.min(olderQuantity, maxUsableQuantity);
+        // With minimums or blocks, the older order needs particular postings, and giving any away could undo its
+        // gathering.
+        return hasBlockedOrder || state.books().hasMinimums(grant.book)
+                ? maxUsableQuantity
+                : Math.min(olderQuantity, maxUsableQuantity);
     }
 
     private boolean isOlderThanRequest(int row) {
@@ -228,6 +240,7 @@ public final class QuotaGranter {
                     withholdsByPrice() ? trees.sumThrough(grant.book, localSite, order.getLimitRank()) : Long.MAX_VALUE;
             olderQuantity += Math.min(order.getRemaining(), usable);
             maxUsableQuantity = Math.max(maxUsableQuantity, usable);
+            hasBlockedOrder |= !quotaRequester.hasExactSums(order);
         }
     }
 

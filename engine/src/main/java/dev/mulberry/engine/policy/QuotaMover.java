@@ -10,6 +10,7 @@ import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.matching.Matcher;
+import dev.mulberry.engine.matching.Order;
 import dev.mulberry.engine.matching.SearchLimit;
 import dev.mulberry.engine.state.SumTrees;
 
@@ -78,21 +79,23 @@ public final class QuotaMover {
         return released + transferShare(posting, recipient, quantity - released);
     }
 
-    /**
-     * Moves about {@code quantity} of a book to the share of {@code recipient}, which may be this site, best price
-     * first, and flushes. A posting with a dealer's minimum moves whole, and only if an order of {@code orderQuantity} can fill it.
-     */
-    public void moveBestQuota(
-            int book, long limitRank, long orderQuantity, int recipient, long quantity, SearchLimit search) {
-        moveQuotaAfter(0, book, limitRank, orderQuantity, recipient, quantity, search);
+    /** Moves about {@code quantity} of the reserves up to {@code limitRank} that {@code order} can fill to this site's share, and flushes. */
+    public void releaseBestReserves(Order order, long limitRank, long quantity, SearchLimit search) {
+        moveQuotaAfter(
+                0, order.getBook(), limitRank, order.getRemaining(), order.getFirmId(), localSite, quantity, search);
     }
 
-    /** Like {@link #moveBestQuota}, but keeps {@code withheldQuantity} of the best prices here. */
+    /**
+     * Moves about {@code quantity} of the postings that {@code clientFirmId} may trade to the share of {@code recipient}, best price
+     * first, and flushes. It keeps {@code withheldQuantity} of the best prices here. A posting with a dealer's minimum moves whole, and
+     * only if an order of {@code orderQuantity} can fill it.
+     */
     void moveQuotaAfter(
             long withheldQuantity,
             int book,
             long limitRank,
             long orderQuantity,
+            int clientFirmId,
             int recipient,
             long quantity,
             SearchLimit search) {
@@ -111,7 +114,8 @@ public final class QuotaMover {
                 && skippedCount < Matcher.MAX_SKIPPED_POSTINGS
                 && search.tryVisitRow(visitedCount++)) {
             long moved = 0;
-            if (escrow.isValidFillSize(posting, Math.min(orderQuantity, escrow.getRemaining(posting)))) {
+            boolean isBlocked = state.isBlocked(clientFirmId, posting);
+            if (!isBlocked && escrow.isValidFillSize(posting, Math.min(orderQuantity, escrow.getRemaining(posting)))) {
                 long proposed = postings.getMinQuantity(posting) > escrow.getMinFillQuantity(posting)
                         ? Long.MAX_VALUE
                         : state.controls().getInstruments().roundUpToLot(postings.getInstrumentId(posting), missing);
@@ -123,7 +127,7 @@ public final class QuotaMover {
                                 : proposed);
             }
             missing -= moved;
-            skippedCount += moved == 0 ? 1 : 0;
+            skippedCount += moved == 0 && !isBlocked ? 1 : 0;
             posting = trees.findNextEligible(posting, localSite, orderQuantity);
         }
         flush();

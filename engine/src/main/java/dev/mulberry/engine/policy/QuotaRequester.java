@@ -15,6 +15,7 @@ import dev.mulberry.engine.matching.Matcher;
 import dev.mulberry.engine.matching.Order;
 import dev.mulberry.engine.matching.SearchLimit;
 import dev.mulberry.engine.matching.WaitingOrders;
+import dev.mulberry.engine.site.Counterparties;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.SumTrees;
@@ -35,6 +36,9 @@ public final class QuotaRequester {
     private static final long MAX_RETRY_NANOS = 5000 * ShardClock.NANOS_PER_MILLI;
 
     private static final int RETRY_CAP_RULES_VERSION = 4;
+
+    /** With more postings within its limit, an order plans by posting, which visits only those that it needs. */
+    private static final int MAX_SCREENED_POSTINGS = 16;
 
     private final ShardState state;
     private final Postings postings;
@@ -86,8 +90,27 @@ public final class QuotaRequester {
         for (int site = 0; site < state.settings().siteCount(); site++) {
             total += Sites.contains(sites, site) ? trees.sumThrough(order.getBook(), site, order.getLimitRank()) : 0;
         }
-        return total >= order.getRequiredQuantity()
-                && (!state.books().hasMinimums(order.getBook()) || planByPosting(order, sites));
+        return total >= order.getRequiredQuantity() && (hasExactSums(order) || planByPosting(order, sites));
+    }
+
+    /** Returns whether the book's sums tell exactly what the order can fill: no posting has a minimum, and none within its limit is blocked. */
+    boolean hasExactSums(Order order) {
+        if (state.books().hasMinimums(order.getBook())) {
+            return false;
+        }
+        if (!state.mayBlockFirm(order.getFirmId())) {
+            return true;
+        }
+        long postingCount = trees.sumThrough(order.getBook(), Postings.WEIGHT_OFFERED, order.getLimitRank());
+        if (postingCount > MAX_SCREENED_POSTINGS) {
+            return false;
+        }
+        int posting = trees.findFirstWeighted(order.getBook(), Postings.WEIGHT_OFFERED);
+        for (; postingCount > 0 && !state.isBlocked(order.getFirmId(), posting); postingCount--) {
+            state.budget().spendRows(1);
+            posting = trees.findNextWeighted(posting, Postings.WEIGHT_OFFERED);
+        }
+        return postingCount == 0;
     }
 
     /**
@@ -106,7 +129,7 @@ public final class QuotaRequester {
         if (sites == Sites.EMPTY_SET || obtainable < order.getRequiredQuantity()) {
             return false;
         }
-        if (state.books().hasMinimums(order.getBook())) {
+        if (!hasExactSums(order)) {
             return planByPosting(order, sites);
         }
         if (awaitsBetterPrice) {
@@ -214,12 +237,14 @@ public final class QuotaRequester {
 
     private void executePlan(Order order, long required, long priorityTimestamp) {
         int book = order.getBook();
-        mover.moveBestQuota(book, order.getLimitRank(), order.getRemaining(), localSite, plan[localSite], search);
+        mover.releaseBestReserves(order, order.getLimitRank(), plan[localSite], search);
         plan[localSite] = 0;
         if (plan[0] + plan[1] + plan[2] == 0) {
             return;
         }
-        Event request = log.beginEvent(EventType.QUOTA_REQUESTED)
+        boolean hasFirm = order.getFirmId() != Counterparties.NO_FIRM;
+        Event request = log.beginEvent(hasFirm ? EventType.FIRM_QUOTA_REQUESTED : EventType.QUOTA_REQUESTED)
+                .set(EventField.FIRM_ID, order.getFirmId())
                 .set(EventField.INSTRUMENT_ID, order.getInstrumentId())
                 .set(EventField.SIDE, state.books().getPostingSide(book).value())
                 .set(EventField.PRICE, order.getPrice())
@@ -250,7 +275,7 @@ public final class QuotaRequester {
         return supplyingSites;
     }
 
-    /** Minimums make sums unreliable, so this repeats the matcher's walk as if the quota of {@code sites} were here. */
+    /** Minimums and blocks make sums unreliable, so this repeats the matcher's walk as if the quota of {@code sites} were here. */
     private boolean planByPosting(Order order, int sites) {
         Arrays.fill(plan, 0);
         long remaining = order.getRemaining();
@@ -262,6 +287,10 @@ public final class QuotaRequester {
                 && postings.getRank(posting) <= order.getLimitRank()
                 && skippedCount < Matcher.MAX_SKIPPED_POSTINGS
                 && search.tryVisitRow(visitedCount++)) {
+            if (state.isBlocked(order.getFirmId(), posting)) {
+                posting = trees.findNextEligible(posting, Postings.WEIGHT_OFFERED, remaining);
+                continue;
+            }
             long spendable = escrow.getSpendableShare(posting);
             for (int site = 0; site < MAX_SITE_COUNT; site++) {
                 supply[site] = Sites.contains(sites, site)

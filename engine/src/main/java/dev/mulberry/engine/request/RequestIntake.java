@@ -362,7 +362,7 @@ public final class RequestIntake {
         } else if (templateId == CancelCommandDecoder.TEMPLATE_ID && !log.canAppend()) {
             scheduler.getCancels().stopPostings(request);
             deferCancel(DeferredCancels.KIND_CANCEL);
-        } else if (awaitsMassCancel(templateId) && !isCancelledInAdvance(status)) {
+        } else if ((awaitsMassCancel(templateId) || awaitsFirm(templateId)) && !isCancelledInAdvance(status)) {
             refuseRequest(Reason.NOT_CAUGHT_UP);
         } else {
             recordRequest(argumentHash);
@@ -373,6 +373,12 @@ public final class RequestIntake {
     private boolean awaitsMassCancel(int templateId) {
         return (templateId == PostCommandDecoder.TEMPLATE_ID || templateId == OrderCommandDecoder.TEMPLATE_ID)
                 && scheduler.getRules5MassCancels().blocksRequest(request);
+    }
+
+    /** A gateway can know a new account before this shard does. Its order could otherwise fill postings that its firm may not trade. */
+    private boolean awaitsFirm(int templateId) {
+        return templateId == OrderCommandDecoder.TEMPLATE_ID
+                && state.controls().getCounterparties().lacksAccount(request.accountId);
     }
 
     private boolean isCancelledInAdvance(RequestTable.Status status) {

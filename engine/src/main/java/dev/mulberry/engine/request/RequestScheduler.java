@@ -217,6 +217,14 @@ public final class RequestScheduler {
         completeScanIfDone();
     }
 
+    /** Offers every book to its waiting orders again, ahead of that book's next new order. */
+    public void reviewWaitingOrders() {
+        if (orders.getCount() > 0) {
+            state.controls().requireBookReviews();
+            bookScan.restart();
+        }
+    }
+
     /** Has the postings and orders of delisted instruments ended. */
     public void sweepDelistedRows() {
         sweep.startSweep(Withdrawals.ALL_ACCOUNTS);

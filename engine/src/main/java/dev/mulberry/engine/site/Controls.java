@@ -20,6 +20,7 @@ public final class Controls {
     private final IntMap haltedInstruments;
     private final UnloggedHalts unloggedHalts;
     private final PreOpen preOpen;
+    private final Counterparties counterparties;
     private final InstrumentControls instruments;
     private final IntMap disabledAccounts;
     private final IntMap disconnectTimeoutsMillis;
@@ -35,6 +36,7 @@ public final class Controls {
         haltedInstruments = new IntMap(store, "controls.haltedInstruments");
         unloggedHalts = new UnloggedHalts(store);
         preOpen = new PreOpen(store);
+        counterparties = new Counterparties(store);
         instruments = new InstrumentControls(store);
         disabledAccounts = new IntMap(store, "controls.disabledAccounts");
         disconnectTimeoutsMillis = new IntMap(store, "controls.disconnectTimeoutsMillis");
@@ -88,9 +90,18 @@ public final class Controls {
         return value != oldValue;
     }
 
-    /** Returns how many halts have ended under the rules that review a book before its first order after a resume. */
+    /** Counts the resumes and the changes of counterparty permissions after which a book is reviewed before its first order. */
     public int getResumeCount() {
         return resumeCount;
+    }
+
+    /** Has each book's waiting orders reviewed before its next new order, as after a resume. */
+    public void requireBookReviews() {
+        resumeCount++;
+    }
+
+    public Counterparties getCounterparties() {
+        return counterparties;
     }
 
     public PreOpen getPreOpen() {

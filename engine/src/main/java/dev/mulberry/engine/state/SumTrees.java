@@ -34,6 +34,10 @@ public final class SumTrees {
         return nodes.getMinorKey(nodes.getLeafEntry(row));
     }
 
+    public long getWeight(int row, int weight) {
+        return nodes.getWeight(nodes.getLeafEntry(row), weight);
+    }
+
     public long getTotal(int tree, int weight) {
         return nodes.getWeight(getRoot(tree), weight);
     }

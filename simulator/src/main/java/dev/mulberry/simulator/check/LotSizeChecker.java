@@ -16,7 +16,9 @@ public record LotSizeChecker(Instrument instrument, int lotSize) {
     public void checkEvents(CommittedLogs logs) {
         for (CommittedEvent committed : logs.getEvents()) {
             Event event = committed.event();
-            if (event.getInstrumentId() == instrument.id() && event.getType() != EventType.QUOTA_REQUESTED) {
+            if (event.getInstrumentId() == instrument.id()
+                    && event.getType() != EventType.QUOTA_REQUESTED
+                    && event.getType() != EventType.FIRM_QUOTA_REQUESTED) {
                 QUANTITY_FIELDS.stream()
                         .filter(event.getType()::hasField)
                         .forEach(field -> requireLots(event.get(field), committed));

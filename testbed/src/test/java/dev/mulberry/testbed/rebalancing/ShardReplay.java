@@ -44,6 +44,7 @@ final class ShardReplay {
     private static final Set<EventType> URGENT_TYPES = EnumSet.of(
             EventType.CANCEL_PENDING,
             EventType.QUOTA_REQUESTED,
+            EventType.FIRM_QUOTA_REQUESTED,
             EventType.FILLS_CLAIMED,
             EventType.TRANSFER,
             EventType.RELEASE);
