@@ -130,6 +130,22 @@
     <field name="active" id="2" type="flag"/>
   </sbe:message>
 
+  <!-- Sets the firms of consecutive accounts. An order of an account whose id is not below the highest accountCount is refused. -->
+  <sbe:message name="AccountFirmsCommand" id="90" sinceVersion="6">
+    <field name="controlVersion" id="1" type="int64"/>
+    <field name="accountCount" id="2" type="int32"/>
+    <field name="firstAccountId" id="3" type="int32"/>
+    <data name="firmIds" id="4" type="eventBytes" description="An int32 for each account"/>
+  </sbe:message>
+
+  <!-- Replaces the set of client firms that may trade the postings of a dealer firm. -->
+  <sbe:message name="DealerRuleCommand" id="91" sinceVersion="6">
+    <field name="controlVersion" id="1" type="int64"/>
+    <field name="dealerFirmId" id="2" type="int32"/>
+    <field name="blocksByDefault" id="3" type="flag"/>
+    <data name="exceptionFirmIds" id="4" type="eventBytes" description="A bit for each firm id, the lowest first"/>
+  </sbe:message>
+
   <!-- States how many closes the operator has ordered, and how many of them cancel all postings. Needs rules version 4. -->
   <sbe:message name="CloseCommand" id="25" sinceVersion="4">
     <field name="closeCount" id="1" type="int32"/>

@@ -103,6 +103,7 @@
       <validValue name="SUSPENDED" description="The origin site stopped filling the posting">10</validValue>
       <validValue name="RESUMED" description="The origin site fills the posting again">11</validValue>
       <validValue name="IN_DOUBT" description="A retired site held quantity of the posting; it is never sold again">12</validValue>
+      <validValue name="QUOTE_PROTECTION_TRIGGERED" sinceVersion="5" description="The origin site has withdrawn all of the dealer's postings. It names no request and no instrument">15</validValue>
     </enum>
     <!-- docs/protocol.md says what a client should do about each reason. -->
     <enum name="Reason" encodingType="uint8">
@@ -376,6 +377,7 @@
     <field name="counterpartyRequestId" id="18" type="int64" description="Fills only: the id of the other side's posting or order"/>
     <field name="senderTag" id="19" type="senderTag" sinceVersion="5"
            description="In the first report of a posting, amend or order: that of the copy that ran"/>
+    <data name="counterpartyFirm" id="20" type="shortText" sinceVersion="5" description="Fills only: the firm of the other side, or empty"/>
   </sbe:message>
 
   <!--

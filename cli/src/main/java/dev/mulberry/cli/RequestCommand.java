@@ -255,7 +255,16 @@ abstract class RequestCommand extends SessionCommand {
 
     private static Table tabulateReports(List<Report> reports, boolean confirmed, Optional<Resolution> resolution) {
         Table table = new Table(
-                "request_id", "report", "price", "quantity", "filled", "remaining", "reason", "fill_id", "durability");
+                "request_id",
+                "report",
+                "price",
+                "quantity",
+                "filled",
+                "remaining",
+                "reason",
+                "fill_id",
+                "durability",
+                "counterparty_firm");
         for (Report report : reports) {
             long filledQuantity = report.filledQuantity();
             Reason reason = report.reason();
@@ -272,7 +281,8 @@ abstract class RequestCommand extends SessionCommand {
                     formatQuantity(report.remainingQuantity()),
                     reason == Reason.NONE ? "" : reason,
                     report.isFill() ? report.eventId().toString() : "",
-                    !report.isFill() ? "" : confirmed ? "CONFIRMED" : "ACCEPTED");
+                    !report.isFill() ? "" : confirmed ? "CONFIRMED" : "ACCEPTED",
+                    report.counterpartyFirm());
         }
         return table;
     }

@@ -81,7 +81,7 @@ abstract class ClientFixture {
                 .reportType(type)
                 .price(100)
                 .quantity(5));
-        writer.endFrame(report);
+        writer.endFrame(report.counterpartyFirm(""));
     }
 
     static X509Bundle createAuthority() throws Exception {

@@ -156,6 +156,7 @@ final class SessionBenchmark {
                 .remainingQuantity(0)
                 .quantity(1)
                 .side(Side.BUY)
+                .counterpartyFirm("")
                 .reportType(ReportType.FILL)
                 .flags()
                 .terminal(true);

@@ -1,12 +1,14 @@
 package dev.mulberry.engine;
 
 import dev.mulberry.engine.cancel.MassCancels;
+import dev.mulberry.engine.command.AccountFirmsCommandEncoder;
 import dev.mulberry.engine.command.AdvanceFrontierCommandEncoder;
 import dev.mulberry.engine.command.AmendCommandEncoder;
 import dev.mulberry.engine.command.CancelCommandEncoder;
 import dev.mulberry.engine.command.CloseCommandEncoder;
 import dev.mulberry.engine.command.ConfirmationCommandEncoder;
 import dev.mulberry.engine.command.ControlVersionCommandEncoder;
+import dev.mulberry.engine.command.DealerRuleCommandEncoder;
 import dev.mulberry.engine.command.DisableAccountCommandEncoder;
 import dev.mulberry.engine.command.DisconnectTimeoutCommandEncoder;
 import dev.mulberry.engine.command.EarlyCancelCommandEncoder;
@@ -35,6 +37,9 @@ import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.BitSet;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -430,6 +435,30 @@ public final class CommandWriter {
                 .accountId(accountId)
                 .instrumentId(instrumentId)
                 .targetRequestId(targetRequestId)
+                .limit();
+    }
+
+    public int writeAccountFirms(long controlVersion, int accountCount, int firstAccountId, int... firmIds) {
+        ByteBuffer bytes = ByteBuffer.allocate(firmIds.length * Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        bytes.asIntBuffer().put(firmIds);
+        return new AccountFirmsCommandEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .controlVersion(controlVersion)
+                .accountCount(accountCount)
+                .firstAccountId(firstAccountId)
+                .putFirmIds(bytes.array(), 0, bytes.capacity())
+                .limit();
+    }
+
+    public int writeDealerRule(
+            long controlVersion, int dealerFirmId, boolean blocksByDefault, BitSet exceptionFirmIds) {
+        byte[] bytes = exceptionFirmIds.toByteArray();
+        return new DealerRuleCommandEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .controlVersion(controlVersion)
+                .dealerFirmId(dealerFirmId)
+                .blocksByDefault(encodeFlag(blocksByDefault))
+                .putExceptionFirmIds(bytes, 0, bytes.length)
                 .limit();
     }
 

@@ -3,9 +3,11 @@ package dev.mulberry.engine;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
 import dev.mulberry.engine.cancel.OperatorWithdrawals;
+import dev.mulberry.engine.command.AccountFirmsCommandDecoder;
 import dev.mulberry.engine.command.AdvanceFrontierCommandDecoder;
 import dev.mulberry.engine.command.CloseCommandDecoder;
 import dev.mulberry.engine.command.ControlVersionCommandDecoder;
+import dev.mulberry.engine.command.DealerRuleCommandDecoder;
 import dev.mulberry.engine.command.DisableAccountCommandDecoder;
 import dev.mulberry.engine.command.DisconnectTimeoutCommandDecoder;
 import dev.mulberry.engine.command.EarlyCancelCommandDecoder;
@@ -52,6 +54,7 @@ final class ControlCommands {
     private final RequestIntake intake;
     private final RequestScheduler scheduler;
     private final EarlyMassCancels earlyMassCancels;
+    private final DealerControlCommands dealerCommands;
 
     ControlCommands(ShardState state, EventLog log, RequestIntake intake, RequestScheduler scheduler) {
         this.state = state;
@@ -59,6 +62,7 @@ final class ControlCommands {
         this.log = log;
         this.intake = intake;
         this.scheduler = scheduler;
+        dealerCommands = new DealerControlCommands(controls, scheduler);
         earlyMassCancels = new EarlyMassCancels(state.withdrawals().getScopes(), scheduler);
     }
 
@@ -80,6 +84,12 @@ final class ControlCommands {
                 applyHalt(new HaltCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
             case PreOpenCommandDecoder.TEMPLATE_ID ->
                 applyPreOpen(new PreOpenCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case AccountFirmsCommandDecoder.TEMPLATE_ID ->
+                dealerCommands.applyAccountFirms(
+                        new AccountFirmsCommandDecoder().wrapAndApplyHeader(buffer, offset, header), bodyLength);
+            case DealerRuleCommandDecoder.TEMPLATE_ID ->
+                dealerCommands.applyDealerRule(
+                        new DealerRuleCommandDecoder().wrapAndApplyHeader(buffer, offset, header), bodyLength);
             case CloseCommandDecoder.TEMPLATE_ID ->
                 applyClose(new CloseCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
             case DisableAccountCommandDecoder.TEMPLATE_ID ->

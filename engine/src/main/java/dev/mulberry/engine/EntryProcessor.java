@@ -1,11 +1,13 @@
 package dev.mulberry.engine;
 
+import dev.mulberry.engine.command.AccountFirmsCommandDecoder;
 import dev.mulberry.engine.command.AdvanceFrontierCommandDecoder;
 import dev.mulberry.engine.command.AmendCommandDecoder;
 import dev.mulberry.engine.command.CancelCommandDecoder;
 import dev.mulberry.engine.command.CloseCommandDecoder;
 import dev.mulberry.engine.command.ConfirmationCommandDecoder;
 import dev.mulberry.engine.command.ControlVersionCommandDecoder;
+import dev.mulberry.engine.command.DealerRuleCommandDecoder;
 import dev.mulberry.engine.command.DisableAccountCommandDecoder;
 import dev.mulberry.engine.command.DisconnectTimeoutCommandDecoder;
 import dev.mulberry.engine.command.EarlyCancelCommandDecoder;
@@ -321,6 +323,10 @@ final class EntryProcessor {
             case CloseCommandDecoder.TEMPLATE_ID -> CloseCommandDecoder.BLOCK_LENGTH;
             case ImportCommandDecoder.TEMPLATE_ID -> ImportCommandDecoder.BLOCK_LENGTH;
             case PreOpenCommandDecoder.TEMPLATE_ID -> PreOpenCommandDecoder.BLOCK_LENGTH;
+            case AccountFirmsCommandDecoder.TEMPLATE_ID ->
+                AccountFirmsCommandDecoder.BLOCK_LENGTH + AccountFirmsCommandDecoder.firmIdsHeaderLength();
+            case DealerRuleCommandDecoder.TEMPLATE_ID ->
+                DealerRuleCommandDecoder.BLOCK_LENGTH + DealerRuleCommandDecoder.exceptionFirmIdsHeaderLength();
             case HaltCommandDecoder.TEMPLATE_ID -> HaltCommandDecoder.BLOCK_LENGTH;
             case DisableAccountCommandDecoder.TEMPLATE_ID -> DisableAccountCommandDecoder.BLOCK_LENGTH;
             case PolicyCommandDecoder.TEMPLATE_ID -> PolicyCommandDecoder.BLOCK_LENGTH;

@@ -8,6 +8,7 @@ import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.report.OpenRequests;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.settings.PolicySettings;
+import dev.mulberry.engine.site.Counterparties;
 import dev.mulberry.engine.site.InstrumentControls;
 import dev.mulberry.engine.state.StateSnapshot;
 import dev.mulberry.engine.state.Table;
@@ -17,6 +18,7 @@ import java.io.InputStream;
 import java.lang.ref.Reference;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
 
 /**
@@ -328,6 +330,11 @@ public final class ShardEngine {
                 && instruments.isDelisted(instrumentId) == delisted;
     }
 
+    /** Returns the firms and their permissions, for reading only. */
+    public Counterparties getCounterparties() {
+        return state.controls().getCounterparties();
+    }
+
     /** Returns the disabled accounts, ascending. */
     public int[] getDisabledAccountIds() {
         return state.controls().getDisabledAccountIds();
@@ -340,6 +347,12 @@ public final class ShardEngine {
     /** Returns up to {@code maxLevelCount} levels of the postings on {@code side}, best price first. */
     public List<BookLevel> getBookLevels(int instrumentId, Side side, int maxLevelCount) {
         return queries.getBookLevels(instrumentId, side, maxLevelCount);
+    }
+
+    /** Like {@link #getBookLevels}, without the postings that {@code clientFirmId} may not trade. It tells {@code rowCountConsumer} how many postings it visited. */
+    public List<BookLevel> getPermittedBookLevels(
+            int instrumentId, Side side, int maxLevelCount, int clientFirmId, LongConsumer rowCountConsumer) {
+        return queries.getPermittedBookLevels(instrumentId, side, maxLevelCount, clientFirmId, rowCountConsumer);
     }
 
     /**

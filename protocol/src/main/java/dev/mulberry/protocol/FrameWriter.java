@@ -44,15 +44,15 @@ public final class FrameWriter {
     }
 
     /**
-     * Appends a frame of fixed size, and returns the offset of its body in the array of {@link #getBuffer}. The caller
+     * Appends a frame with {@code variableLength} bytes after its block, and returns the offset of its body in the array of {@link #getBuffer}. The caller
      * must write every byte of the body, which may hold those of an earlier frame.
      */
-    public int reserveFrame(int templateId, int blockLength) {
+    public int reserveFrame(int templateId, int blockLength, int variableLength) {
         int bodyOffset = length + LENGTH_PREFIX_BYTES + MessageHeaderEncoder.ENCODED_LENGTH;
-        buffer.checkLimit(bodyOffset + blockLength);
-        buffer.putInt(length, MessageHeaderEncoder.ENCODED_LENGTH + blockLength, LITTLE_ENDIAN);
+        buffer.checkLimit(bodyOffset + blockLength + variableLength);
+        buffer.putInt(length, MessageHeaderEncoder.ENCODED_LENGTH + blockLength + variableLength, LITTLE_ENDIAN);
         writeHeader(blockLength, templateId, MessageHeaderEncoder.SCHEMA_ID, MessageHeaderEncoder.SCHEMA_VERSION);
-        length = bodyOffset + blockLength;
+        length = bodyOffset + blockLength + variableLength;
         return bodyOffset;
     }
 

@@ -15,6 +15,7 @@ import dev.mulberry.protocol.Side;
  * @param targetRequestId the posting or order that an amend or cancel names, else 0
  * @param filledQuantity cumulative, or -1 if the event does not carry it
  * @param remainingQuantity -1 if the event does not carry it
+ * @param counterpartyFirm in a fill, the firm of the other side; empty if that account has none
  */
 public record Report(
         EventId eventId,
@@ -34,7 +35,49 @@ public record Report(
         long filledQuantity,
         long remainingQuantity,
         int counterpartyAccountId,
-        long counterpartyRequestId) {
+        long counterpartyRequestId,
+        String counterpartyFirm) {
+    /** Creates a report that names no firm. */
+    public Report(
+            EventId eventId,
+            long timestamp,
+            ReportType type,
+            Reason reason,
+            boolean terminal,
+            boolean queued,
+            boolean maker,
+            int accountId,
+            int instrumentId,
+            long requestId,
+            long targetRequestId,
+            Side side,
+            long price,
+            long quantity,
+            long filledQuantity,
+            long remainingQuantity,
+            int counterpartyAccountId,
+            long counterpartyRequestId) {
+        this(
+                eventId,
+                timestamp,
+                type,
+                reason,
+                terminal,
+                queued,
+                maker,
+                accountId,
+                instrumentId,
+                requestId,
+                targetRequestId,
+                side,
+                price,
+                quantity,
+                filledQuantity,
+                remainingQuantity,
+                counterpartyAccountId,
+                counterpartyRequestId,
+                "");
+    }
 
     public static Report copyOf(ExecutionReportDecoder decoder) {
         ReportFlagsDecoder flags = decoder.flags();
@@ -56,10 +99,16 @@ public record Report(
                 decoder.filledQuantity(),
                 decoder.remainingQuantity(),
                 decoder.counterpartyAccountId(),
-                decoder.counterpartyRequestId());
+                decoder.counterpartyRequestId(),
+                readCounterpartyFirm(decoder));
     }
 
     public boolean isFill() {
         return type == ReportType.FILL;
+    }
+
+    /** Several listeners can copy one report, so each starts at the end of the fixed fields. */
+    private static String readCounterpartyFirm(ExecutionReportDecoder decoder) {
+        return decoder.sbeRewind().counterpartyFirm();
     }
 }

@@ -41,7 +41,8 @@ class ArchivedAmendTest extends SessionFixture {
         reports.endFrame(reports.beginFrame(new ExecutionReportEncoder())
                 .requestId(2)
                 .timestamp(TimeUnit.SECONDS.toNanos(PENDING_SECONDS))
-                .reportType(ReportType.AMEND_PENDING));
+                .reportType(ReportType.AMEND_PENDING)
+                .counterpartyFirm(""));
         site.getActive()
                 .sendMessage(
                         new RequestStatusEncoder(),

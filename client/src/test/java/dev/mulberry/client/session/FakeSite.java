@@ -186,6 +186,7 @@ final class FakeSite implements Connector {
                         .terminal(true);
                 argumentWritersById.getOrDefault(requestId, unused -> {}).accept(report);
                 changes.accept(report);
+                report.counterpartyFirm("");
             });
         }
 

@@ -60,7 +60,8 @@ class ResentCancelTest extends SessionFixture {
         reports.endFrame(reports.beginFrame(new ExecutionReportEncoder())
                 .requestId(2)
                 .timestamp(10)
-                .reportType(ReportType.CANCEL_PENDING));
+                .reportType(ReportType.CANCEL_PENDING)
+                .counterpartyFirm(""));
         site.getActive()
                 .sendMessage(
                         new RequestStatusEncoder(),

@@ -164,7 +164,7 @@ class TargetResolverTest extends SessionFixture {
                 .quantity(10)
                 .filledQuantity(Protocol.UNKNOWN_QUANTITY);
         changes.accept(report);
-        encodedHistory.endFrame(report);
+        encodedHistory.endFrame(report.counterpartyFirm(""));
         new FrameReader()
                 .read(
                         encodedHistory.getBuffer(),

@@ -82,7 +82,7 @@ public final class Matcher {
 
     /** Returns whether the shares up to {@code maxRank} cover all that the order has left. */
     public boolean isFillableInFull(Order order, long maxRank) {
-        return state.books().hasMinimums(order.getBook()) || state.mayBlockFirm(order.getFirmId())
+        return (state.books().hasMinimums(order.getBook()) || state.mayBlockFirm(order.getFirmId()))
                 ? countFills(order, maxRank, order.getRemaining(), MAX_FILLS_TO_MINIMUM) > 0
                 : trees.sumThrough(order.getBook(), Postings.WEIGHT_TRADABLE, maxRank) >= order.getRemaining();
     }

@@ -224,7 +224,7 @@ public final class QuotaGranter {
         }
         // With minimums or blocks, the older order needs particular postings, and giving any away could undo its
         // gathering.
-        return hasBlockedOrder || state.books().hasMinimums(grant.book)
+        return (hasBlockedOrder || state.books().hasMinimums(grant.book))
                 ? maxUsableQuantity
                 : Math.min(olderQuantity, maxUsableQuantity);
     }

@@ -127,7 +127,7 @@ public final class QuotaMover {
                                 : proposed);
             }
             missing -= moved;
-            skippedCount += moved == 0 && !isBlocked ? 1 : 0;
+            skippedCount += (moved == 0 && !isBlocked) ? 1 : 0;
             posting = trees.findNextEligible(posting, localSite, orderQuantity);
         }
         flush();

@@ -49,7 +49,7 @@ public final class OutboundFields {
     }
 
     /** Text can quote the venue or an exception, so it could hold a delimiter or a character outside ISO 8859-1. */
-    private static String replaceUnprintable(String text) {
+    public static String replaceUnprintable(String text) {
         char[] characters = text.toCharArray();
         for (int index = 0; index < characters.length; index++) {
             if (Character.isISOControl(characters[index]) || characters[index] > 0xFF) {

@@ -78,7 +78,7 @@ final class Answers {
                         SecondaryClOrdID.FIELD,
                         order.quote() == null ? "" : order.quote().entryId())
                 .set(Account.FIELD, booking == null ? "" : booking.account())
-                .setGroup(NoPartyIDs.FIELD, Booking.formatParties(booking, /* counterpartyAccountId= */ null))
+                .setGroup(NoPartyIDs.FIELD, Booking.formatParties(booking, /* fill= */ null))
                 .set(OrdStatus.FIELD, encodeStatus(order))
                 .set(Symbol.FIELD, terms.instrument().symbol())
                 .set(Side.FIELD, encodeSide(terms.side()))
@@ -132,7 +132,7 @@ final class Answers {
                         .set(CopyMsgIndicator.FIELD, "Y");
         return report.setRoute(Booking.getRoute(fill.booking()))
                 .set(Account.FIELD, Booking.formatAccount(fill.booking(), fill.accountId()))
-                .setGroup(NoPartyIDs.FIELD, Booking.formatParties(fill.booking(), fill.counterpartyAccountId()))
+                .setGroup(NoPartyIDs.FIELD, Booking.formatParties(fill.booking(), fill))
                 .set(TradeDate.FIELD, Timestamps.formatDate(getEpochMillis(fill)))
                 .set(SecondaryExecID.FIELD, fill.eventId())
                 .set(LastQty.FIELD, fill.quantity())
@@ -154,7 +154,7 @@ final class Answers {
                 .set(Side.FIELD, encodeSide(fill.side()))
                 .set(OrderID.FIELD, fill.orderId())
                 .set(ClOrdID.FIELD, fill.clOrdId())
-                .setGroup(NoPartyIDs.FIELD, Booking.formatParties(fill.booking(), fill.counterpartyAccountId()))
+                .setGroup(NoPartyIDs.FIELD, Booking.formatParties(fill.booking(), fill))
                 .set(Account.FIELD, Booking.formatAccount(fill.booking(), fill.accountId()));
         return OutboundMessage.ofType(MsgType.TRADE_CAPTURE_REPORT)
                 .setRoute(Booking.getRoute(fill.booking()))
@@ -192,8 +192,7 @@ final class Answers {
                         .copyFields(request, OrdType.FIELD, TimeInForce.FIELD, MinQty.FIELD)
                         .setGroup(
                                 NoPartyIDs.FIELD,
-                                Booking.formatParties(
-                                        Booking.parseBooking(request), /* counterpartyAccountId= */ null));
+                                Booking.formatParties(Booking.parseBooking(request), /* fill= */ null));
         return report.set(OrdRejReason.FIELD, refusal.getCode()).set(Text.FIELD, refusal.getText());
     }
 

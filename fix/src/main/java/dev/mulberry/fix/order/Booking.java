@@ -6,6 +6,7 @@ import dev.mulberry.fix.message.OutboundFields;
 import dev.mulberry.fix.message.Route;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,8 @@ import quickfix.field.PartySubIDType;
  */
 record Booking(
         String account, List<Party> parties, @Nullable Route route) {
+    private static final String FIRM_SUB_ID_TYPE = "1";
+
     record Party(String id, String idSource, String role, List<SubId> subIds) {
         OutboundFields formatEntry() {
             return new OutboundFields()
@@ -81,17 +84,20 @@ record Booking(
         return booking == null || booking.account().isEmpty() ? Integer.toString(venueAccountId) : booking.account();
     }
 
-    /** Returns the client's parties, followed by the counterparty as the contra firm. */
-    static List<OutboundFields> formatParties(@Nullable Booking booking, @Nullable Integer counterpartyAccountId) {
+    /** Returns the client's parties, followed by the counterparty of {@code fill} as the contra firm. */
+    static List<OutboundFields> formatParties(@Nullable Booking booking, @Nullable Fill fill) {
         List<OutboundFields> entries = new ArrayList<>();
         if (booking != null) {
             booking.parties().forEach(party -> entries.add(party.formatEntry()));
         }
-        if (counterpartyAccountId != null) {
+        if (fill != null && fill.counterpartyAccountId() != null) {
+            String firm = Objects.requireNonNullElse(fill.counterpartyFirm(), "");
+            SubId firmId = new SubId(OutboundFields.replaceUnprintable(firm), FIRM_SUB_ID_TYPE);
             entries.add(new OutboundFields()
-                    .set(PartyID.FIELD, counterpartyAccountId)
+                    .set(PartyID.FIELD, fill.counterpartyAccountId())
                     .set(PartyIDSource.FIELD, PartyIDSource.PROPRIETARY_CUSTOM_CODE)
-                    .set(PartyRole.FIELD, PartyRole.CONTRA_FIRM));
+                    .set(PartyRole.FIELD, PartyRole.CONTRA_FIRM)
+                    .setGroup(NoPartySubIDs.FIELD, firm.isEmpty() ? List.of() : List.of(firmId.formatEntry())));
         }
         return entries;
     }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * One side of a fill. Stored as JSON until it is confirmed.
  *
  * @param counterpartyAccountId null in a fill that a release up to 0.4.0 stored
+ * @param counterpartyFirm null in a fill that a release up to 0.6.0 stored
  */
 record Fill(
         EventId eventId,
@@ -21,6 +22,7 @@ record Fill(
         long quantity,
         long timestamp,
         @Nullable Integer counterpartyAccountId,
+        @Nullable String counterpartyFirm,
         @Nullable Booking booking)
         implements JsonObject.Source {
     @Override
@@ -36,6 +38,9 @@ record Fill(
                 .addNumber("timestamp", timestamp)
                 .addValue("counterpartyAccountId", counterpartyAccountId)
                 .addValue("booking", booking);
+        if (counterpartyFirm != null) {
+            json.addText("counterpartyFirm", counterpartyFirm);
+        }
     }
 
     static JsonObject.Source describeEventId(EventId id) {

@@ -87,6 +87,7 @@ final class ReportTranslator {
                 report.quantity(),
                 report.timestamp(),
                 report.counterpartyAccountId(),
+                report.counterpartyFirm(),
                 order == null ? null : order.booking());
         if (venue.getLogon().siteCount() > 1) {
             orders.getUnconfirmedFills().addFill(fill);

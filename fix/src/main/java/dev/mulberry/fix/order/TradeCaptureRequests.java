@@ -214,6 +214,7 @@ public final class TradeCaptureRequests {
                         trade.quantity(),
                         trade.timestamp(),
                         counterparty.accountId(),
+                        counterparty.firm(),
                         /* booking= */ null);
                 output.accept(Answers.confirmFill(fill)
                         .reverseRoute(request)

@@ -288,15 +288,16 @@ class OrderStoreTest {
     }
 
     private static Report createReport(Duration age) {
-        UnsafeBuffer buffer = new UnsafeBuffer(new byte[ExecutionReportEncoder.BLOCK_LENGTH]);
+        UnsafeBuffer buffer = new UnsafeBuffer(
+                new byte[ExecutionReportEncoder.BLOCK_LENGTH + ExecutionReportEncoder.counterpartyFirmHeaderLength()]);
         new ExecutionReportEncoder()
                 .wrap(buffer, 0)
                 .reportType(ReportType.FILL)
                 .side(Side.BUY)
                 .timestamp(
                         Duration.ofMillis(System.currentTimeMillis()).minus(age).toNanos());
-        return Report.copyOf(
-                new ExecutionReportDecoder().wrap(buffer, 0, buffer.capacity(), ExecutionReportDecoder.SCHEMA_VERSION));
+        return Report.copyOf(new ExecutionReportDecoder()
+                .wrap(buffer, 0, ExecutionReportDecoder.BLOCK_LENGTH, ExecutionReportDecoder.SCHEMA_VERSION));
     }
 
     private FixRequest createRequest() {
@@ -311,6 +312,6 @@ class OrderStoreTest {
     }
 
     private Fill createFill(Side side) {
-        return new Fill(new EventId(0, 0, lastId), 1, lastId, "id-" + lastId, "BOND", side, 1, 1, 1, null, null);
+        return new Fill(new EventId(0, 0, lastId), 1, lastId, "id-" + lastId, "BOND", side, 1, 1, 1, null, null, null);
     }
 }

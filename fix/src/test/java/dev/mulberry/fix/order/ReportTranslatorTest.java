@@ -148,15 +148,16 @@ class ReportTranslatorTest {
     }
 
     private static Report createCancelReport(ReportType type, long targetRequestId) {
-        UnsafeBuffer buffer = new UnsafeBuffer(new byte[ExecutionReportEncoder.BLOCK_LENGTH]);
+        UnsafeBuffer buffer = new UnsafeBuffer(
+                new byte[ExecutionReportEncoder.BLOCK_LENGTH + ExecutionReportEncoder.counterpartyFirmHeaderLength()]);
         new ExecutionReportEncoder()
                 .wrap(buffer, 0)
                 .reportType(type)
                 .side(Side.SELL)
                 .requestId(CANCEL_ID)
                 .targetRequestId(targetRequestId);
-        return Report.copyOf(
-                new ExecutionReportDecoder().wrap(buffer, 0, buffer.capacity(), ExecutionReportDecoder.SCHEMA_VERSION));
+        return Report.copyOf(new ExecutionReportDecoder()
+                .wrap(buffer, 0, ExecutionReportDecoder.BLOCK_LENGTH, ExecutionReportDecoder.SCHEMA_VERSION));
     }
 
     private static Terms createTerms(int instrumentId) {

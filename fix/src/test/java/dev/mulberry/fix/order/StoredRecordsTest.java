@@ -73,7 +73,7 @@ class StoredRecordsTest {
                         30,
                         new Route(text)),
                 new FixRequest(19, FixRequest.Kind.MASS_CANCEL, text, 0, 0, 0, null),
-                new Fill(eventId, 20, 21, text, text, Side.BUY, 22, 23, 24, 0, booking))) {
+                new Fill(eventId, 20, 21, text, text, Side.BUY, 22, 23, 24, 0, text, booking))) {
             assertThat((Object) Database.parseJson(JsonObject.formatObject(stored), stored.getClass()))
                     .isEqualTo(stored);
         }

@@ -23,6 +23,7 @@ import static dev.mulberry.protocol.ExecutionReportEncoder.timestampEncodingOffs
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.node.reference.Firms;
 import dev.mulberry.protocol.CancelEndedEncoder;
 import dev.mulberry.protocol.ExecutionReportEncoder;
 import dev.mulberry.protocol.FrameWriter;
@@ -72,18 +73,19 @@ public final class ReportWriter {
     }
 
     /** Appends the reports of {@code event} that {@code accountId} may see: none, one, or both sides of a fill. */
-    public void writeReports(FrameWriter output, int accountId, int origin, long position, Event event) {
+    public void writeReports(FrameWriter output, int accountId, int origin, long position, Event event, Firms firms) {
         ReportType type = getReportType(event.getType());
         if (type == ReportType.NULL_VAL) {
             return;
         }
         boolean bothSides = accountId == ALL_ACCOUNTS && event.getType() == EventType.FILL;
         if (accountId == ALL_ACCOUNTS || accountId == event.getAccountId()) {
-            int offset = beginReport(output, type, origin, position, event);
+            int offset = beginReport(
+                    output, type, origin, position, event, firms.getEncodedName(event.getPostingAccountId()));
             writeRequesterFields(output.getBuffer().byteArray(), offset, event, encodeFlags(type, event, bothSides));
         }
         if (bothSides || (accountId != ALL_ACCOUNTS && accountId == event.getPostingAccountId())) {
-            int offset = beginReport(output, type, origin, position, event);
+            int offset = beginReport(output, type, origin, position, event, firms.getEncodedName(event.getAccountId()));
             writeMakerFields(output.getBuffer().byteArray(), offset, event);
         }
     }
@@ -110,13 +112,26 @@ public final class ReportWriter {
                 .requestId(requestId)
                 .targetRequestId(targetRequestId)
                 .filledQuantity(Protocol.UNKNOWN_QUANTITY)
-                .remainingQuantity(Protocol.UNKNOWN_QUANTITY));
+                .remainingQuantity(Protocol.UNKNOWN_QUANTITY)
+                .counterpartyFirm(""));
     }
 
     /** Writes the fields that both sides share, and returns the offset of the report's body. */
-    private int beginReport(FrameWriter output, ReportType type, int origin, long position, Event event) {
-        int offset = output.reserveFrame(ExecutionReportEncoder.TEMPLATE_ID, ExecutionReportEncoder.BLOCK_LENGTH);
+    private int beginReport(
+            FrameWriter output, ReportType type, int origin, long position, Event event, byte[] counterpartyFirm) {
+        int offset = output.reserveFrame(
+                ExecutionReportEncoder.TEMPLATE_ID,
+                ExecutionReportEncoder.BLOCK_LENGTH,
+                ExecutionReportEncoder.counterpartyFirmHeaderLength() + counterpartyFirm.length);
         byte[] bytes = output.getBuffer().byteArray();
+        int firmOffset = offset + ExecutionReportEncoder.BLOCK_LENGTH;
+        bytes[firmOffset] = (byte) counterpartyFirm.length;
+        System.arraycopy(
+                counterpartyFirm,
+                0,
+                bytes,
+                firmOffset + ExecutionReportEncoder.counterpartyFirmHeaderLength(),
+                counterpartyFirm.length);
         bytes[offset + shardEncodingOffset()] = (byte) shardId;
         bytes[offset + originEncodingOffset()] = (byte) origin;
         LONGS.set(bytes, offset + positionEncodingOffset(), position);

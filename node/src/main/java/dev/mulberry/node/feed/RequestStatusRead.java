@@ -172,7 +172,13 @@ final class RequestStatusRead {
     }
 
     private void addReports(LoggedEvent logged, Event decoded) {
-        reportWriter.writeReports(reports, step.accountId(), logged.origin(), logged.position(), decoded);
+        reportWriter.writeReports(
+                reports,
+                step.accountId(),
+                logged.origin(),
+                logged.position(),
+                decoded,
+                step.shard().getNodeContext().getReferenceData().getFirms());
         if (duplicate) {
             ReportWriter.writeCancelEnded(reports, step.accountId(), decoded);
         }

@@ -161,7 +161,13 @@ final class ReportDispatcher {
         session.setDeliveredPosition(shardId, origin, position);
         boolean fill = event.getType() == EventType.FILL;
         FrameWriter output = selectOutput(session, origin, fill);
-        reportWriter.writeReports(output, session.getReportAccountId(), origin, position, event);
+        reportWriter.writeReports(
+                output,
+                session.getReportAccountId(),
+                origin,
+                position,
+                event,
+                context.getNode().getReferenceData().getFirms());
         ReportWriter.writeCancelEnded(output, session.getReportAccountId(), event);
         if (fill && origin == site) {
             confirmations.addLocalFill(session, position);

@@ -1,5 +1,7 @@
 package dev.mulberry.node.reference;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -8,12 +10,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The immutable table of the firms that accounts name, with the accounts of each. */
 public final class Firms {
-    static final Firms EMPTY = new Firms(new NameTable<>(Firm::id, Firm::name).withRows(List.of(Firm.NONE)), Map.of());
+    public static final Firms EMPTY =
+            new Firms(new NameTable<>(Firm::id, Firm::name).withRows(List.of(Firm.NONE)), Map.of(), new byte[0][]);
+
+    private static final byte[] NO_NAME = {};
 
     private final NameTable<Firm> firms;
     private final Map<Firm, List<Account>> accountsByFirm;
 
-    private Firms(NameTable<Firm> firms, Map<Firm, List<Account>> accountsByFirm) {
+    /** Empty if no account has a firm. */
+    private final byte[][] encodedNamesByAccountId;
+
+    private Firms(NameTable<Firm> firms, Map<Firm, List<Account>> accountsByFirm, byte[][] encodedNamesByAccountId) {
+        this.encodedNamesByAccountId = encodedNamesByAccountId;
         this.firms = firms;
         this.accountsByFirm = accountsByFirm;
     }
@@ -28,6 +37,17 @@ public final class Firms {
         return firms.getRows();
     }
 
+    public boolean hasFirms() {
+        return encodedNamesByAccountId.length > 0;
+    }
+
+    /** Returns the name of the account's firm in UTF-8, which is empty if it has none. The caller must not modify it. */
+    public byte[] getEncodedName(int accountId) {
+        return accountId >= 0 && accountId < encodedNamesByAccountId.length
+                ? encodedNamesByAccountId[accountId]
+                : NO_NAME;
+    }
+
     /** Returns the accounts of {@code firm}, in id order. */
     public List<Account> getAccounts(Firm firm) {
         return accountsByFirm.getOrDefault(firm, List.of());
@@ -40,6 +60,13 @@ public final class Firms {
         List<Firm> sortedFirms = newAccountsByFirm.keySet().stream()
                 .sorted(Comparator.comparingInt(Firm::id))
                 .toList();
-        return new Firms(firms.withRows(sortedFirms), newAccountsByFirm);
+        byte[][] encodedNames = new byte[sortedFirms.stream().allMatch(Firm::isNone) ? 0 : allAccounts.size()][];
+        if (encodedNames.length > 0) {
+            newAccountsByFirm.forEach((firm, accounts) -> {
+                byte[] name = firm.name().getBytes(UTF_8);
+                accounts.forEach(account -> encodedNames[account.id()] = name);
+            });
+        }
+        return new Firms(firms.withRows(sortedFirms), newAccountsByFirm, encodedNames);
     }
 }

@@ -84,7 +84,13 @@ final class SiteExporter {
     /** Returns whether events of {@code type} may have to be sent before the next tick, and so need {@link #onEvent}. */
     static boolean mayBeUrgent(EventType type) {
         return switch (type) {
-            case REDUCTION_STARTED, ORDER_QUEUED, QUOTA_REQUESTED, FILLS_CLAIMED, TRANSFER, RELEASE -> true;
+            case REDUCTION_STARTED,
+                    ORDER_QUEUED,
+                    QUOTA_REQUESTED,
+                    FIRM_QUOTA_REQUESTED,
+                    FILLS_CLAIMED,
+                    TRANSFER,
+                    RELEASE -> true;
             default -> CancelForwarder.isCancel(type);
         };
     }

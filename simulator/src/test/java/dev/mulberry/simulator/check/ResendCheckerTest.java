@@ -94,7 +94,8 @@ class ResendCheckerTest {
     }
 
     private static ExecutionReportDecoder encodeFill(long quantity, long filledQuantity) {
-        UnsafeBuffer buffer = new UnsafeBuffer(new byte[ExecutionReportEncoder.BLOCK_LENGTH]);
+        UnsafeBuffer buffer = new UnsafeBuffer(
+                new byte[ExecutionReportEncoder.BLOCK_LENGTH + ExecutionReportEncoder.counterpartyFirmHeaderLength()]);
         new ExecutionReportEncoder()
                 .wrap(buffer, 0)
                 .reportType(ReportType.FILL)
