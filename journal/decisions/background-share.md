@@ -63,6 +63,45 @@ At the peak that host is saturated before the kill, and the slowest orders wait 
 **Wrong guess.** The stall doubled below the peak. The likely cause: a re-elected shard answers nobody until all its streams have replayed, and those replays now queued behind the moved sessions'. For 300 ms after an
 election, a replay of several sessions therefore runs at once, as it did before. That correction has not been measured on a cluster.
 
-## Not moved to the scheduler
+## Catch-up, early cancels, scans and state transfers
 
-State transfers, the catch-up and early cancels keep their own throttles. A transfer's cost is mostly on other threads and the disk, which this share does not limit.
+Each had a throttle of its own, or none:
+
+| Work | Before | What went wrong |
+|---|---|---|
+| Backlog import | A controller on commit latency and busy share | It counted long gaps as idle time, so its minimum was [1.7 to 2.2](../bugs/links/overload-at-a-heal.md) instead of 1.1 |
+| Backlog export | A pause per page, from the receiver's speed | Nothing, but it was a third formula |
+| Early cancels | None. Both peers resent all every 5 s | 667,000 cancels became 9.2 million commands, and a client's cancel took 130 s |
+| Engine scans | A minimum in every entry, and empty entries without pause | A restart with 10 million postings saturated the loop for 26 s |
+| State transfers | An interval of up to 8 ms | Nothing |
+
+Most of this work is done when a command is applied, at three replicas, so a job cannot do it or be timed.
+
+| Option | Result |
+|---|---|
+| Let a job propose the command | Rejected on paper: imports of three logs unblock each other within one round, and scans share entries with orders |
+| Apply background entries later | Impossible: a shard applies in order, so an order waits for all that precedes it |
+| **A job pays in advance and grants credit; at most four grants are unapplied** | Chosen. The window replaces the latency probe: a slow follower or a queue of orders slows the grants |
+| A fixed third of the loop | Rejected on paper: it overloads a loop that is 70% busy. The cost now rises eightfold between 70% and 85% |
+| All of a backlog within the share | Rejected on paper: imports are a third of an ordinary peak, so the backlog would grow. 1.1 times the log's speed stays outside |
+
+A speed remains (`CatchUpSpeed`), but only as an estimate of what the share allows. The third site's events depend on what it has imported, so without
+a common speed the idler site would force its pace on the busier one.
+
+**Early cancels.** A window of messages at the sender alone does not bound the receiver: 64 shards and two peers with two messages each are 65,000 commands
+at once, and the hot shard would still get only 7,000 cancels a second. So the receiver queues the messages of a scan, and acknowledges each when the share lets
+it propose. New cancels and mass cancels pass that queue. A site of 0.6.0 ignores the new fields and sends no acknowledgement, so under rules version 5 a sender
+scans as before; a new receiver filters, queues and deduplicates what 0.6.0 sends.
+
+**Scans.** Pacing the empty entries is not enough, because at the peak every order's entry would carry 2,304 rows of the scan. The entry's header therefore has a flag
+that defers scans. The entry of a mass cancel is proposed before its sweep is due, so a short sweep costs no credit and no time.
+
+`PendingCancelBacklogTest` with `-Dbacklog.cancelCount=1000000` cuts site c off for ten virtual minutes, in which 1,000,000 postings of one shard are cancelled. Each
+site takes 1,000 orders/s and serves an endless replay. A command or imported event costs 2 µs, and an engine row a twelfth of that.
+
+| Busy share | Longest step of a loop, at a; at c | Early cancels proposed at c | Until the backlog has drained |
+|---|---|---|---|
+| 0 | 10.3; 10.8 ms | 1,000,000 | 118 s |
+| 0.95 | 5.9; 6.1 ms | 1,000,000 | 169 s |
+
+**The price.** On a busy node the returning site takes longer to stop the cancelled postings, and may fill them meanwhile, as it could during the cut.

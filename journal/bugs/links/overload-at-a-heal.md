@@ -1,6 +1,6 @@
 # Orders are refused as overloaded while a cut heals at the peak
 
-**Open.** Found in benchmark runs, which also left two observations unexplained: a saturated run whose sites stayed unavailable, and a hot
+Found in benchmark runs, which also left two observations unexplained: a saturated run whose sites stayed unavailable, and a hot
 shard that lagged by 14 to 20 s.
 
 **Attempt.** Two runs of `open` at 150,000 orders/s for 100 s, seed 207, with site c cut off from 10 to 70 s. They had 24 and 28 CPUs, shared
@@ -31,4 +31,7 @@ imported at about 2.2 times their logs' speed instead of 1.1. The busiest shards
 None is kept: none ended the refusals, and with the one that shortened the cancels' wait the backlog hardly shrank. Not tried: a bound on unapplied
 imports by their waiting time, and a larger part of each pass for the busiest shard.
 
-**Test.** `BusyCatchUpTest.saturatedSiteImportsTheBacklogOfSaturatedSitesSlowly` shows the excess speed, and is expected to fail.
+**Fix.** Only 1.1 times the log's true speed, long gaps included, is now unconditional. The rest is [background work](../../decisions/background-share.md#catch-up-early-cancels-scans-and-state-transfers).
+The runs above were not repeated. A site whose CPUs cannot bear its ordinary imports still refuses orders when those resume.
+
+**Test.** `BusyCatchUpTest.saturatedSiteImportsTheBacklogOfSaturatedSitesSlowly`measures the speed. It was 1.7 times that of the log.

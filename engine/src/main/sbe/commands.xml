@@ -37,6 +37,7 @@
     <field name="newLeadership" id="6" type="flag" sinceVersion="5" description="1 if this leadership has stamped no earlier entry"/>
     <field name="firstPeerSilenceMillis" id="7" type="int32" sinceVersion="5" description="The time since the last contact with the next site"/>
     <field name="secondPeerSilenceMillis" id="8" type="int32" sinceVersion="5"/>
+    <field name="scansDeferred" id="9" type="flag" sinceVersion="6" description="1 if the leader has no time for scans and sweeps in this entry"/>
   </sbe:message>
 
   <!-- A dealer's firm offer or bid. -->

@@ -75,6 +75,8 @@
 
   <sbe:message name="EarlyCancels" id="3" description="Committed cancels that the receiver's backlog still holds">
     <field name="senderIncarnation" id="1" type="uint16"/>
+    <field name="sequence" id="7" type="int64" sinceVersion="4" description="With fromScan, the record EarlyCancelBatch describes it"/>
+    <field name="fromScan" id="8" type="uint8" sinceVersion="4"/>
     <group name="cancels" id="2">
       <field name="accountId" id="3" type="int32"/>
       <field name="instrumentId" id="4" type="int32"/>
@@ -93,5 +95,10 @@
       <field name="followsTombstone" id="7" type="uint8" description="1 if the receiver may lack a tombstone of the account. Only for rules version 5"/>
       <field name="senderId" id="8" type="int64" sinceVersion="4"/>
     </group>
+  </sbe:message>
+
+  <sbe:message name="CancelAcknowledgement" id="5" sinceVersion="4" description="The sender has proposed what it needs of one EarlyCancels message">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="fromScan" id="2" type="uint8"/>
   </sbe:message>
 </sbe:messageSchema>

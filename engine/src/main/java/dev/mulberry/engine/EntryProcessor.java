@@ -76,6 +76,8 @@ final class EntryProcessor {
     /** Valid during one entry, so not part of the state. */
     private boolean hasUnfinishedImports;
 
+    private boolean areScansDeferred;
+
     /** No work is due before this shard time, as of the end of the last entry. Derived, and 0 until the first entry. */
     private long idleUntilNanos;
 
@@ -134,7 +136,10 @@ final class EntryProcessor {
     private void runBackgroundWork() {
         long nowNanos = state.clock().getShardTimeNanos();
         budget.ensureSteps(MIN_SCAN_STEPS);
-        while (!budget.isExhausted() && scheduler.getNextScanNanos() <= nowNanos && log.canAppend()) {
+        while (!areScansDeferred
+                && !budget.isExhausted()
+                && scheduler.getNextScanNanos() <= nowNanos
+                && log.canAppend()) {
             budget.spendSteps(1);
             scheduler.runScanStep();
             if (!state.hasRowBudget()) {
@@ -158,16 +163,31 @@ final class EntryProcessor {
         return idleUntilNanos > nowNanos ? idleUntilNanos : Math.max(nowNanos, computeDueNanos());
     }
 
+    boolean hasDueScan() {
+        long nowNanos = state.clock().getShardTimeNanos();
+        return idleUntilNanos <= nowNanos && isInService() && scheduler.getNextScanNanos() <= nowNanos;
+    }
+
+    long getNextDeadlineNanosWithoutScans() {
+        return isInService()
+                ? Math.max(state.clock().getShardTimeNanos(), computeStepDueNanos())
+                : ShardEngine.NO_DEADLINE;
+    }
+
+    private boolean isInService() {
+        return !state.membership().isJoining() && !state.membership().isLocalSiteRetired();
+    }
+
     /** Returns the shard time, possibly past, from which {@link #runDueWork} or {@link #runBackgroundWork} has work. */
     private long computeDueNanos() {
-        if (state.membership().isJoining() || state.membership().isLocalSiteRetired()) {
-            return ShardEngine.NO_DEADLINE;
-        }
+        return isInService() ? Math.min(computeStepDueNanos(), scheduler.getNextScanNanos()) : ShardEngine.NO_DEADLINE;
+    }
+
+    private long computeStepDueNanos() {
         if (siteEvents.hasDueEvent() || intake.hasDeferredCancel() || scheduler.hasUrgentWork()) {
             return 0;
         }
-        long orderNanos = Math.min(orderProcessor.getNextDeadlineNanos(), orderProcessor.getNextBackgroundNanos());
-        return Math.min(orderNanos, scheduler.getNextScanNanos());
+        return Math.min(orderProcessor.getNextDeadlineNanos(), orderProcessor.getNextBackgroundNanos());
     }
 
     private void beginEntry(DirectBuffer entry, int offset, int length) {
@@ -186,9 +206,12 @@ final class EntryProcessor {
         log.beginEntry(entryHeader.wallNanos(), entryHeader.shardTimeNanos(), entryHeader.originVerified() != 0);
         state.controls().beginEntry(header.version());
         if (header.version() >= ShardClock.DEADLINE_RULES_VERSION
-                && header.blockLength() >= EntryHeaderDecoder.BLOCK_LENGTH) {
+                && header.blockLength() >= EntryHeaderDecoder.scansDeferredEncodingOffset()) {
             applyLeaderObservations();
         }
+        areScansDeferred = header.version() >= EntryHeaderDecoder.scansDeferredSinceVersion()
+                && header.blockLength() > EntryHeaderDecoder.scansDeferredEncodingOffset()
+                && entryHeader.scansDeferred() != 0;
         state.frontierSamples().recordIdleFrontier(header.version());
         state.requests().beginEntry();
         budget.beginEntry();

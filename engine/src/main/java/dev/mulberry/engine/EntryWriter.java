@@ -65,6 +65,12 @@ public final class EntryWriter {
                 .originVerified(CommandWriter.encodeFlag(originVerified));
         setReferenceTime(wallNanos, 0, /* newLeadership= */ false);
         setPeerSilences(0, 0);
+        setScansDeferred(false);
+    }
+
+    /** Sets whether the entry whose header was just written leaves scans and sweeps to later ones. Rules before version 6 ignore it. */
+    public void setScansDeferred(boolean isDeferred) {
+        entryHeader.scansDeferred(CommandWriter.encodeFlag(isDeferred));
     }
 
     /** Sets the reference time of the header that was just written. {@code newLeadership} holds until a leader has stamped an entry. */

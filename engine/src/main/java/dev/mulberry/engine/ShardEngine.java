@@ -140,6 +140,16 @@ public final class ShardEngine {
         return processor.getNextDeadlineNanos();
     }
 
+    /** Returns whether the last entry has left a scan or sweep unfinished. */
+    public boolean hasDueScan() {
+        return processor.hasDueScan();
+    }
+
+    /** Like {@link #getNextDeadlineNanos}, for a leader that {@linkplain EntryWriter#setScansDeferred defers scans}. */
+    public long getNextDeadlineNanosWithoutScans() {
+        return processor.getNextDeadlineNanosWithoutScans();
+    }
+
     /** Returns the index of the last event of {@code origin} that this site has, or 0. */
     public long getLastIndex(int origin) {
         return state.logs().getLastIndex(origin);

@@ -21,7 +21,6 @@ import dev.mulberry.node.replica.ReplicaStatus;
 import dev.mulberry.node.replica.ReplicaStatusTable;
 import dev.mulberry.node.replica.ReplicaStorage;
 import dev.mulberry.node.runtime.Address;
-import dev.mulberry.node.runtime.BackgroundScheduler;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeContext;
@@ -197,17 +196,12 @@ public final class Node {
     }
 
     private void addShardLoop(LoopContext loop) throws IOException {
-        BackgroundScheduler backgroundScheduler = new BackgroundScheduler(loop.getTimeSource());
-        FeedLoopState feedState = new FeedLoopState(backgroundScheduler);
+        ReplicaHost host = createReplicaHost(loop);
+        FeedLoopState feedState = new FeedLoopState(host.getBackgroundScheduler());
         ShippingCodecs shippingCodecs = new ShippingCodecs();
         loopsByAddress.put(
                 loop.getAddress(),
-                new ShardLoop(
-                        context,
-                        loop,
-                        createReplicaHost(loop),
-                        backgroundScheduler,
-                        shard -> createShardServices(shard, feedState, shippingCodecs)));
+                new ShardLoop(context, loop, host, shard -> createShardServices(shard, feedState, shippingCodecs)));
     }
 
     private void addGatewayLoop(LoopContext loop) {

@@ -30,7 +30,7 @@ final class HistorySender {
 
     private final Replica replica;
     private final ReplicaHistory history;
-    private final TransferThrottle throttle;
+    private final ReplicaHost host;
     private final int peerId;
     private final int pageBytes;
     private int origin;
@@ -40,8 +40,8 @@ final class HistorySender {
     /** Separate from {@link #reading}, so that a hung archive delays no other transfer. */
     private boolean readingArchive;
 
-    HistorySender(Replica replica, ReplicaHistory history, TransferThrottle throttle, int peerId, int pageBytes) {
-        this.throttle = throttle;
+    HistorySender(Replica replica, ReplicaHistory history, ReplicaHost host, int peerId, int pageBytes) {
+        this.host = host;
         this.replica = replica;
         this.history = history;
         this.peerId = peerId;
@@ -62,7 +62,7 @@ final class HistorySender {
     void onArchiveRequest(ArchiveRequest request) {
         if (!readingArchive) {
             readingArchive = true;
-            throttle.addRead(() -> sendArchivedPage(request));
+            host.addTransferRead(() -> sendArchivedPage(request));
         }
     }
 
@@ -79,7 +79,7 @@ final class HistorySender {
     private void readNextPage() {
         if (!reading && pageEndIndexes.size() < WINDOW_PAGE_COUNT) {
             reading = true;
-            throttle.addRead(this::startRead);
+            host.addTransferRead(this::startRead);
         }
     }
 

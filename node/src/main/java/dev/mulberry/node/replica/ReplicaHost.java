@@ -2,6 +2,8 @@ package dev.mulberry.node.replica;
 
 import dev.mulberry.node.replica.codec.MessageHeaderDecoder;
 import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.BackgroundScheduler;
+import dev.mulberry.node.runtime.BackgroundWork;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.LoopRole;
@@ -39,6 +41,9 @@ public final class ReplicaHost implements Loop {
     private static final long DISK_HANG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_TRANSFER_COUNT = 4;
 
+    /** With pages of 128 KiB, a loop serves 130 MB/s, and on a busy node 16 MB/s: twice the growth of history at 150,000 orders/s. */
+    private static final int ROWS_PER_TRANSFER_READ = 4096;
+
     /** The time after {@link NodeContext#beginShutdown} within which a responsive loop sends its last Raft messages. */
     public static final Duration SHUTDOWN_DELAY = Duration.ofNanos(2 * MAINTENANCE_INTERVAL_NANOS);
 
@@ -56,7 +61,7 @@ public final class ReplicaHost implements Loop {
     private final RaftCodecs raftCodecs = new RaftCodecs();
     private final RaftSettings raftSettings;
     private final Pipeline pipeline;
-    private final TransferThrottle transferThrottle;
+    private final BackgroundScheduler backgroundScheduler;
     private final HistoryArchive archive;
     private final ReplayExecutor historyExecutor;
     private final LogMemoryBudget memoryBudget;
@@ -79,7 +84,7 @@ public final class ReplicaHost implements Loop {
         this.statuses = statuses;
         this.raftSettings = RaftSettings.DEFAULTS.divideSizes(node.getSettings().bufferScale());
         this.pipeline = new Pipeline(replicas, node, loop);
-        this.transferThrottle = new TransferThrottle(loop::getLoadPressure);
+        this.backgroundScheduler = new BackgroundScheduler(loop.getTimeSource());
         this.archive = new HistoryArchive(storage.getFileSystem(), loop.getArchiveExecutor());
         this.historyExecutor = new ReplayExecutor(loop.getBackgroundExecutor());
         this.memoryBudget = new LogMemoryBudget(node.getSettings(), replicas);
@@ -136,9 +141,15 @@ public final class ReplicaHost implements Loop {
         boolean isMaintained = maintainReplicas(MAINTAINED_REPLICAS_PER_POLL);
         getCheckpointer().poll(nowNanos);
         long deadlineNanos = Math.min(isMaintained ? nextMaintenanceNanos : nowNanos, failureDetector.poll(nowNanos));
-        deadlineNanos = Math.min(deadlineNanos, transferThrottle.poll(nowNanos));
+
         loop.recordDuration(Stage.MAINTAIN, getNowNanos() - nowNanos);
-        return Math.min(deadlineNanos, pipeline.runStages(getAppender()));
+        deadlineNanos = Math.min(deadlineNanos, pipeline.runStages(getAppender()));
+        return Math.min(deadlineNanos, backgroundScheduler.poll());
+    }
+
+    /** Returns the loop's scheduler, which {@link #poll} runs last. */
+    public BackgroundScheduler getBackgroundScheduler() {
+        return backgroundScheduler;
     }
 
     void attachLog(WriteAheadLog log) {
@@ -152,8 +163,12 @@ public final class ReplicaHost implements Loop {
         return replicas.stream().filter(Replica::isFetchingSnapshot).count() < MAX_TRANSFER_COUNT;
     }
 
-    TransferThrottle getTransferThrottle() {
-        return transferThrottle;
+    /** Starts the read of a page for a peer within the background share. The caller bounds its waiting reads. */
+    void addTransferRead(Runnable read) {
+        backgroundScheduler.addJob(BackgroundWork.STATE_TRANSFER.getOwnerId(), () -> {
+            backgroundScheduler.spendRows(BackgroundWork.computeCost(ROWS_PER_TRANSFER_READ, loop.getLoadPressure()));
+            read.run();
+        });
     }
 
     ReplayExecutor getHistoryExecutor() {

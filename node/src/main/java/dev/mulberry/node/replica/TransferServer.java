@@ -6,12 +6,19 @@ import dev.mulberry.node.replica.TransferMessage.SnapshotData;
 import dev.mulberry.node.replica.TransferMessage.SnapshotOffer;
 import dev.mulberry.node.replica.TransferMessage.SnapshotRequest;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** Answers other replicas' requests for this replica's snapshot and history. */
 final class TransferServer {
     private static final int CHUNK_BYTES = 128 * 1024;
     private static final int MIN_CHUNK_BYTES = 1024;
+
+    private record ChunkRequest(int peerId, long fileOffset) {}
+
+    /** A peer that repeats its request adds no read. */
+    private final Set<ChunkRequest> queuedChunks = new HashSet<>();
 
     private final Replica replica;
     private final ReplicaHost host;
@@ -37,10 +44,19 @@ final class TransferServer {
             minIndex = appliedIndex;
         }
         if (snapshotFile.getDurableIndex() >= minIndex) {
-            host.getTransferThrottle().addRead(() -> sendChunk(senderId, request.fileOffset()));
+            queueChunk(new ChunkRequest(senderId, request.fileOffset()));
         } else {
             host.getCheckpointer().requestCheckpoint(replica);
             replica.sendTransferMessage(senderId, new SnapshotOffer(minIndex));
+        }
+    }
+
+    private void queueChunk(ChunkRequest request) {
+        if (queuedChunks.add(request)) {
+            host.addTransferRead(() -> {
+                queuedChunks.remove(request);
+                sendChunk(request.peerId(), request.fileOffset());
+            });
         }
     }
 
@@ -69,6 +85,6 @@ final class TransferServer {
 
     private HistorySender getHistorySender(int peerId) {
         return historySendersByPeerId.computeIfAbsent(
-                peerId, _ -> new HistorySender(replica, history, host.getTransferThrottle(), peerId, chunkBytes));
+                peerId, _ -> new HistorySender(replica, history, host, peerId, chunkBytes));
     }
 }

@@ -53,6 +53,11 @@ public interface LoopContext {
      * 1 on one that needs its time for orders.
      */
     default double getLoadPressure() {
+        return getBusyPressure();
+    }
+
+    /** Returns the part of {@link #getLoadPressure} that follows from the busiest loop alone. */
+    default double getBusyPressure() {
         return Math.clamp((getNodeBusyShare() - 0.7) / 0.15, 0, 1);
     }
 

@@ -48,6 +48,7 @@ final class EntryProposer {
     private final NodeContext node;
     private final ClockGuard clockGuard;
     private final TimeSource timeSource;
+    private final ScanPacer scanPacer;
     private EntryWriter entry = new EntryWriter();
     private boolean originLogVerified;
     private boolean awaitingControlState;
@@ -64,7 +65,8 @@ final class EntryProposer {
     private long unappliedBytes;
     private int unappliedEntryCount;
 
-    EntryProposer(Replica replica, NodeContext node, TimeSource timeSource) {
+    EntryProposer(Replica replica, NodeContext node, TimeSource timeSource, ScanPacer scanPacer) {
+        this.scanPacer = scanPacer;
         this.replica = replica;
         this.node = node;
         this.clockGuard = node.getClockGuard();
@@ -223,6 +225,7 @@ final class EntryProposer {
         writeHeader(writer);
         proposedRulesVersion = Math.max(proposedRulesVersion, node.getSiteRulesVersion());
         writer.setRulesVersion(proposedRulesVersion);
+        writer.setScansDeferred(!scanPacer.tryAdmitScans());
         if (replica.propose(writer.getBuffer(), 0, writer.getLength())) {
             unappliedEntryCount++;
             if (firstRequestNanos != 0) {

@@ -1,6 +1,7 @@
 package dev.mulberry.node.shard;
 
 import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.node.runtime.BackgroundScheduler;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.raft.RaftGroup;
@@ -18,6 +19,8 @@ public interface Shard {
     NodeContext getNodeContext();
 
     LoopContext getLoopContext();
+
+    BackgroundScheduler getBackgroundScheduler();
 
     /** Returns the committed state, for reading only. A state transfer replaces it, so do not keep the reference. */
     ShardEngine getEngine();

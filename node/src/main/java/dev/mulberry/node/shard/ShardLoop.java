@@ -2,7 +2,6 @@ package dev.mulberry.node.shard;
 
 import dev.mulberry.node.replica.ReplicaHost;
 import dev.mulberry.node.runtime.Address;
-import dev.mulberry.node.runtime.BackgroundScheduler;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.MessageHeaders;
@@ -17,22 +16,18 @@ import org.agrona.DirectBuffer;
 /** The loop that owns every shard whose id, modulo the node's number of shard loops, is this loop's number. */
 public final class ShardLoop implements Loop {
     private final ReplicaHost host;
-    private final BackgroundScheduler backgroundScheduler;
+
     private final List<ShardReplica> shards = new ArrayList<>();
     private final int loopCount;
     private final int site;
 
     /** Loads the shards' snapshots. Blocks. */
     public ShardLoop(
-            NodeContext node,
-            LoopContext loop,
-            ReplicaHost host,
-            BackgroundScheduler backgroundScheduler,
-            Function<Shard, List<ShardService>> serviceFactory)
+            NodeContext node, LoopContext loop, ReplicaHost host, Function<Shard, List<ShardService>> serviceFactory)
             throws IOException {
         this.host = host;
         site = node.getSite();
-        this.backgroundScheduler = backgroundScheduler;
+
         this.loopCount = node.getSettings().shardLoopCount();
         int shardCount = node.getTopology().getShardCount();
         for (int shardId = Address.getIndex(loop.getAddress()); shardId < shardCount; shardId += loopCount) {
@@ -61,7 +56,7 @@ public final class ShardLoop implements Loop {
     @Override
     public void onPeerDisconnected(int nodeId) {
         if (NodeId.getSite(nodeId) == site) {
-            backgroundScheduler.beginFailover();
+            host.getBackgroundScheduler().beginFailover();
         }
         host.onPeerDisconnected(nodeId);
         shards.forEach(shard -> shard.onPeerDisconnected(nodeId));
@@ -69,7 +64,6 @@ public final class ShardLoop implements Loop {
 
     @Override
     public long poll() {
-        long deadlineNanos = host.poll();
-        return Math.min(deadlineNanos, backgroundScheduler.poll());
+        return host.poll();
     }
 }

@@ -11,6 +11,7 @@ import dev.mulberry.node.replica.Replica;
 import dev.mulberry.node.replica.ReplicaHost;
 import dev.mulberry.node.replica.ReplicatedStateMachine;
 import dev.mulberry.node.retention.HistoryRetention;
+import dev.mulberry.node.runtime.BackgroundScheduler;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeContext;
@@ -42,6 +43,8 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     private final HistoryEvent historyEvent = new HistoryEvent();
     private final UpgradeCheckpoint upgradeCheckpoint = new UpgradeCheckpoint();
     private final Replica replica;
+    private final BackgroundScheduler backgroundScheduler;
+    private final ScanPacer scanPacer;
     private final EntryProposer proposer;
     private final ShardServices services;
     private ShardService[] engineListeners;
@@ -64,7 +67,9 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
                 .createEngineSettings(node.getSite(), node.getTopology().getSiteCount());
         setEngine(new ShardEngine(engineSettings, this));
         this.replica = host.openReplica(shardId, this);
-        this.proposer = new EntryProposer(replica, node, loop.getTimeSource());
+        this.backgroundScheduler = host.getBackgroundScheduler();
+        this.scanPacer = new ScanPacer(this);
+        this.proposer = new EntryProposer(replica, node, loop.getTimeSource(), scanPacer);
         this.services = new ShardServices(serviceFactory.apply(this));
         this.engineListeners = services.getListeners(/* leader= */ false);
     }
@@ -103,7 +108,7 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
         }
         long deadlineNanos = services.pollDueServices(nowNanos);
         if (isLeader()) {
-            proposer.proposeEntries(engine.getNextDeadlineNanos(), nowNanos);
+            proposer.proposeEntries(scanPacer.getEngineDeadlineNanos(), nowNanos);
         }
         return Math.min(deadlineNanos, getProposalDeadlineNanos(nowNanos));
     }
@@ -253,6 +258,11 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     }
 
     @Override
+    public BackgroundScheduler getBackgroundScheduler() {
+        return backgroundScheduler;
+    }
+
+    @Override
     public ShardEngine getEngine() {
         replica.acquireStateMachine();
         return engine;
@@ -356,7 +366,7 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
 
     private long getProposalDeadlineNanos(long nowNanos) {
         return isLeader()
-                ? Math.min(proposer.getDeadlineNanos(engine.getNextDeadlineNanos(), nowNanos), nextLeaderPollNanos)
+                ? Math.min(proposer.getDeadlineNanos(scanPacer.getEngineDeadlineNanos(), nowNanos), nextLeaderPollNanos)
                 : Loop.NO_DEADLINE;
     }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param echoSentNanos the {@code sentNanos} of that heartbeat
  * @param echoDelayNanos how long ago the sender received that heartbeat
  * @param sites the sender's view of each site, its own included
- * @param catchUpSpeed the speed of the sender's {@link CatchUpController}
+ * @param catchUpSpeed the speed of the sender's {@link CatchUpSpeed}
  * @param thirdSiteSilenceNanos the age of the sender's {@link ContactTime} of the site that is neither end of this link
  * @param relayedAnswer the third site's answer to the session {@code echoSessionId}, or null
  * @param thirdSiteRoundTripNanos the round trip of the sender's own link to the third site, or 0 if it is unknown

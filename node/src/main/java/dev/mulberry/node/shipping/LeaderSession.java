@@ -5,6 +5,7 @@ import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.event.ImportResult;
+import dev.mulberry.node.intake.DiskReserveGuard;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.NodeContext;
@@ -36,6 +37,7 @@ final class LeaderSession {
     private final SiteLinkPair links;
     private final ShippingTicks ticks;
     private final Peer[] peers;
+    private final EarlyCancelReceiver earlyCancels;
     private final ShardImporter importer;
     private final SiteMembership membership;
     private final CommitMonitor commits;
@@ -55,7 +57,12 @@ final class LeaderSession {
     private final ConfirmationRequests confirmations;
 
     LeaderSession(
-            Shard shard, ShippingSender sender, CommandWriter commands, SiteLinkTable statusTable, long nowNanos) {
+            Shard shard,
+            ShippingSender sender,
+            CommandWriter commands,
+            DiskReserveGuard diskGuard,
+            SiteLinkTable statusTable,
+            long nowNanos) {
         this.shard = shard;
         this.sender = sender;
         this.commands = commands;
@@ -67,11 +74,12 @@ final class LeaderSession {
         peers = links.toList().stream()
                 .map(link -> new Peer(
                         link,
-                        new SiteExporter(shard, sender, link, ticks, this::onHistoryRead),
+                        new SiteExporter(shard, sender, link, ticks, this::requestExporterPoll),
                         new ContactMonitor(shard, links, link.getSite(), nowNanos),
                         new RestrictionBarrier(shard, (batch, events) -> importBatch(link.getSite(), batch, events))))
                 .toArray(Peer[]::new);
-        importer = new ShardImporter(shard, commands, links, ticks);
+        earlyCancels = new EarlyCancelReceiver(shard, sender, commands, diskGuard);
+        importer = new ShardImporter(shard, commands, links, ticks, earlyCancels::hasQueuedCancels);
         confirmations = new ConfirmationRequests(shard, sender, links);
         membership = new SiteMembership(shard);
         if (!membership.isIncarnationLogged()) {
@@ -103,6 +111,15 @@ final class LeaderSession {
         requestExport();
         importer.updatePacers(nowNanos);
         rollbackCheck.evaluateAnswers();
+    }
+
+    EarlyCancelReceiver getEarlyCancels() {
+        return earlyCancels;
+    }
+
+    void onCancelAcknowledgement(int sourceSite, long sequence, boolean isFromScan, long nowNanos) {
+        getPeer(sourceSite).exporter.getCancelForwarder().onAcknowledgement(sequence, isFromScan, nowNanos);
+        requestExport();
     }
 
     void onEventBatch(int sourceSite, EventBatchDecoder batch, DirectBuffer events) {
@@ -163,6 +180,7 @@ final class LeaderSession {
             requestExport();
             isHeartbeatDue = true;
         }
+        earlyCancels.proposeQueuedCancels();
         if (importer.importIfDue(nowNanos) || isHeartbeatDue) {
             isHeartbeatDue |= importer.advanceWindows();
         }
@@ -177,9 +195,9 @@ final class LeaderSession {
     }
 
     long publishResults(long nowNanos) {
-        importer.sampleCommitLatency(nowNanos);
         confirmations.answerRequests();
-        return pollExporters(nowNanos);
+        long deadlineNanos = pollExporters(nowNanos);
+        return earlyCancels.canProposeQueuedCancels() ? nowNanos : deadlineNanos;
     }
 
     /** Ends the session, so that a history read that completes later sends nothing. */
@@ -204,7 +222,7 @@ final class LeaderSession {
         return exportDeadlineNanos;
     }
 
-    private void onHistoryRead() {
+    private void requestExporterPoll() {
         requestExport();
         shard.requestPoll();
     }

@@ -34,7 +34,8 @@ final class OriginImporter {
     private final OriginSubscription subscription;
     private final ImportQueue queue;
     private final OriginImporter[] importersByOrigin;
-    private final ImportPacer pacer = new ImportPacer();
+    private final BacklogAdmission admission;
+    private final ImportPacer pacer;
     private final PendingImport pending;
     private final Event nextEvent = new Event();
 
@@ -52,8 +53,11 @@ final class OriginImporter {
             CommandWriter commands,
             int origin,
             OriginSubscription subscription,
+            BacklogAdmission admission,
             OriginImporter[] importersByOrigin) {
         this.shard = shard;
+        this.admission = admission;
+        pacer = new ImportPacer(admission::tryAcquireEvent);
         this.origin = origin;
         this.subscription = subscription;
         this.queue = subscription.getQueue();
@@ -202,7 +206,7 @@ final class OriginImporter {
         if (isInsideMatch || (isBacklog && index <= requiredIndex)) {
             return true;
         }
-        return !(isBacklog && pacer.isBeyondLimit(index, timestamp))
+        return !(isBacklog && (admission.isHeldByCancels() || pacer.isBeyondLimit(index, timestamp)))
                 && pacer.tryAcquire(timestamp, isCatchingUp, nowNanos);
     }
 

@@ -1,15 +1,16 @@
 package dev.mulberry.node.shipping;
 
 import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.BackgroundWork;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.shard.BackgroundCredit;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.node.shipping.codec.Urgency;
 import dev.mulberry.storage.history.HistoryEvent;
 import dev.mulberry.storage.history.HistoryPage;
 import dev.mulberry.storage.history.HistoryQuery;
 import dev.mulberry.storage.history.OriginLog;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
@@ -23,9 +24,6 @@ import java.util.function.Consumer;
  * event is sent again. That arrives after the earlier pages, which are therefore lost only if the receiver then holds the probe and nothing more.
  */
 final class OutboundStream {
-    /** Shorter than the time after which the receiver restarts a silent stream. */
-    private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
-
     /** The least {@link LiveWindow} of all shards together: half a second at 1 Mbit/s. */
     private static final int MIN_LIVE_BYTES = 64 << 10;
 
@@ -37,6 +35,7 @@ final class OutboundStream {
     private final int maxBatchBytes;
     private final int maxPageBytes;
     private final LiveWindow liveWindow;
+    private final BackgroundCredit credit;
     private final DeliveryMonitor delivery = new DeliveryMonitor();
     private final HistoryEvent event = new HistoryEvent();
     private final LongAdder historyReadCounter;
@@ -55,8 +54,9 @@ final class OutboundStream {
 
     private boolean isReading;
     private long missingIndex;
-    private long readStartNanos;
-    private long pausedUntilNanos;
+
+    /** Whether the last batch was part of a backlog, which is background work. */
+    private boolean isInBacklog;
 
     OutboundStream(Shard shard, ShippingSender sender, SiteLink link, int origin, Runnable pollRequester) {
         this.pollRequester = pollRequester;
@@ -64,6 +64,7 @@ final class OutboundStream {
         this.sender = sender;
         this.link = link;
         this.origin = origin;
+        credit = new BackgroundCredit(shard, BackgroundWork.BACKLOG_EXPORT, pollRequester);
         NodeContext node = shard.getNodeContext();
         maxBatchBytes = node.getSettings().scaleSize(32 << 10, 256);
         maxPageBytes = node.getSettings().scaleSize(256 << 10, 2048);
@@ -113,15 +114,15 @@ final class OutboundStream {
     }
 
     boolean hasSendableEvents() {
-        return hasRequestedEvents() && (pausedUntilNanos == 0 || getNowNanos() >= pausedUntilNanos);
+        return hasRequestedEvents() && (!isInBacklog || credit.requestCredit());
     }
 
-    /** Continues a paced backlog, and returns when its pause ends. Waiting for a tick as well would make it slower than its log grows. */
+    /** Continues a backlog, and returns the next deadline. Waiting for a tick as well would make it slower than its log grows. */
     long pollBacklog(long nowNanos) {
-        if (pausedUntilNanos != 0 && nowNanos >= pausedUntilNanos && hasRequestedEvents()) {
+        if (isInBacklog && hasSendableEvents()) {
             sendNextBatch(Urgency.NONE);
         }
-        return pausedUntilNanos != 0 && hasRequestedEvents() ? Math.max(nowNanos, pausedUntilNanos) : Loop.NO_DEADLINE;
+        return isInBacklog && hasSendableEvents() ? nowNanos : Loop.NO_DEADLINE;
     }
 
     /** Sends one batch from memory, or starts to read one from disk. Requires {@link #hasSendableEvents}. */
@@ -130,7 +131,7 @@ final class OutboundStream {
         if (!log.readRecent(nextIndex, event)) {
             long fromIndex = nextIndex;
             isReading = true;
-            readStartNanos = getNowNanos();
+
             historyReadCounter.increment();
             // Sending a page is one step of the loop, which a busy node keeps short.
             int pageBytes = shard.getLoopContext().getLoadPressure() > 0 ? maxPageBytes / 4 : maxPageBytes;
@@ -154,7 +155,7 @@ final class OutboundStream {
                 index = event.getIndex() + 1) {
             sender.addToBatch(event, (int) (event.getIndex() - index + 1));
         }
-        finishBatch(firstTimestamp, event.getTimestamp(), /* readNanos= */ 0, urgency);
+        finishBatch(firstTimestamp, urgency);
     }
 
     private boolean hasRequestedEvents() {
@@ -166,7 +167,7 @@ final class OutboundStream {
     private void sendPage(long fromIndex, HistoryPage page) {
         isReading = false;
         pollRequester.run();
-        if (fromIndex != nextIndex || !hasSendableEvents()) {
+        if (fromIndex != nextIndex || !hasRequestedEvents()) {
             return;
         }
         if (page.getEventCount() == 0) {
@@ -179,14 +180,10 @@ final class OutboundStream {
         for (int row = 0; row < page.getEventCount(); row++) {
             sender.addToBatch(page.getEvent(row), 1);
         }
-        finishBatch(
-                page.getEvent(0).getTimestamp(),
-                page.getEvent(page.getEventCount() - 1).getTimestamp(),
-                getNowNanos() - readStartNanos,
-                Urgency.NONE);
+        finishBatch(page.getEvent(0).getTimestamp(), Urgency.NONE);
     }
 
-    private void finishBatch(long firstTimestamp, long lastTimestamp, long readNanos, Urgency urgency) {
+    private void finishBatch(long firstTimestamp, Urgency urgency) {
         int destination = Address.ofShard(link.getLeaderNodeId(), shard.getShardId());
         boolean isBacklog =
                 LogProgress.isBacklog(firstTimestamp, shard.getEngine().getLastTimestamp(origin));
@@ -202,19 +199,13 @@ final class OutboundStream {
         if (isBulk) {
             lastBulkIndex = Math.max(lastBulkIndex, nextIndex - 1);
         }
-        long pauseNanos = isBacklog
-                ? computePauseNanos(Math.min(lastTimestamp - firstTimestamp, sentCount * ImportPacer.MAX_GAP_NANOS))
-                : 0;
-        pausedUntilNanos = pauseNanos > 0 ? nowNanos - readNanos + pauseNanos : 0;
+        isInBacklog = isBacklog;
+        if (isBacklog) {
+            credit.spendRows(sentCount);
+        }
         if (sentCount == 0) {
             suspendSending();
         }
-    }
-
-    /** A busy node sends a backlog only twice as fast as it is imported. The windows of all shards at once would stall its loop. */
-    private long computePauseNanos(long batchSpanNanos) {
-        double pauseNanos = Math.min((double) MAX_PAUSE_NANOS, (double) batchSpanNanos / (2 * link.getCatchUpSpeed()));
-        return (long) (shard.getLoopContext().getLoadPressure() * pauseNanos);
     }
 
     private long getNowNanos() {

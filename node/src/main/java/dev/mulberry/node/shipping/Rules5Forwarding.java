@@ -57,8 +57,10 @@ final class Rules5Forwarding {
         }
     }
 
-    PendingMassCancel markTombstones(PendingMassCancel massCancel) {
-        return massCancel.withFollowsTombstone(
-                massCancel.isOfRules5() && accountIdsWithTombstones.contains(massCancel.accountId()));
+    /** Marks the mass cancels that may follow a tombstone. Until that is known, it leaves them to a later scan. */
+    void markTombstones(List<PendingMassCancel> massCancels) {
+        massCancels.removeIf(massCancel -> massCancel.isOfRules5() && !hasAllCancels);
+        massCancels.replaceAll(massCancel -> massCancel.withFollowsTombstone(
+                massCancel.isOfRules5() && accountIdsWithTombstones.contains(massCancel.accountId())));
     }
 }

@@ -12,6 +12,7 @@ import dev.mulberry.node.shipping.codec.Urgency;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +28,7 @@ final class ShardImporter {
     private final long[] sampledIndexes = new long[NodeId.MAX_SITE_COUNT];
     private final ShippingTicks ticks;
     private final OriginImporter[] importersByOrigin = new OriginImporter[NodeId.MAX_SITE_COUNT];
-    private final CatchUpController catchUp = new CatchUpController();
+    private final CatchUpSpeed catchUp;
     private final LongAdder rejectedImportCounter;
     private final LongAdder futureTimestampCounter;
     private long nextAlarmNanos;
@@ -41,14 +42,26 @@ final class ShardImporter {
     private boolean hasUrgentBatch;
     private boolean hasConfirmationRequest;
 
-    ShardImporter(Shard shard, CommandWriter commands, SiteLinkPair links, ShippingTicks ticks) {
+    ShardImporter(
+            Shard shard,
+            CommandWriter commands,
+            SiteLinkPair links,
+            ShippingTicks ticks,
+            BooleanSupplier hasQueuedCancels) {
         this.ticks = ticks;
         this.shard = shard;
         this.links = links;
+        BacklogAdmission admission = new BacklogAdmission(shard, hasQueuedCancels, this::onCreditGranted);
+        catchUp = admission.getSpeed();
         Arrays.setAll(
                 importersByOrigin,
                 origin -> new OriginImporter(
-                        shard, commands, origin, new OriginSubscription(shard, links, origin), importersByOrigin));
+                        shard,
+                        commands,
+                        origin,
+                        new OriginSubscription(shard, links, origin),
+                        admission,
+                        importersByOrigin));
         Counters counters = shard.getNodeContext().getCounters();
         rejectedImportCounter = counters.getCounter("shipping_rejected_imports");
         futureTimestampCounter = counters.getCounter("shipping_future_timestamps");
@@ -86,7 +99,6 @@ final class ShardImporter {
         boolean isDue = hasUrgentBatch || nowNanos >= Math.min(importDeadlineNanos, quietFromNanos);
         if (isDue) {
             proposeImports(nowNanos);
-            sampleCommitLatency(nowNanos);
         }
         if (queuedOriginMask != 0) {
             // Events that a round has left over wait for no peer.
@@ -94,11 +106,6 @@ final class ShardImporter {
             importDeadlineNanos = Math.min(importDeadlineNanos, tickNanos);
         }
         return isDue;
-    }
-
-    /** Call after proposals and after applied entries. */
-    void sampleCommitLatency(long nowNanos) {
-        catchUp.sampleLatency(shard.getProposedBytes(), shard.getUnappliedBytes(), nowNanos);
     }
 
     long getDeadlineNanos() {
@@ -149,15 +156,8 @@ final class ShardImporter {
 
     /** Does the periodic checks. Called once per heartbeat interval. */
     void checkProgress(long nowNanos) {
-        boolean hasBacklog = getSubscription(links.first().getSite()).hasBacklog()
-                || getSubscription(links.second().getSite()).hasBacklog();
         ShardEngine engine = shard.getEngine();
-        catchUp.adjustSpeed(
-                hasBacklog,
-                engine.isReachable(links.first().getSite())
-                        && engine.isReachable(links.second().getSite()),
-                shard.getLoopContext().getNodeBusyShare(),
-                nowNanos);
+        catchUp.adjustSpeed(nowNanos);
         if (sampleBacklogProgress()
                 && Arrays.stream(importersByOrigin).anyMatch(OriginImporter::hasUnproposedEvents)
                 && Arrays.stream(importersByOrigin).noneMatch(OriginImporter::isDelayedByTimestamp)) {
@@ -188,6 +188,14 @@ final class ShardImporter {
             sampledIndexes[origin] = index;
         }
         return hasProgressed;
+    }
+
+    private void onCreditGranted() {
+        if (queuedOriginMask != 0) {
+            importDeadlineNanos = Math.min(
+                    importDeadlineNanos, shard.getLoopContext().getTimeSource().getMonotonicNanos());
+            shard.requestPoll();
+        }
     }
 
     /** Progress in one log may unblock another. */

@@ -4,6 +4,7 @@ import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.engine.PendingCancel;
 import dev.mulberry.engine.PendingMassCancel;
 import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.node.shipping.codec.CancelAcknowledgementDecoder;
 import dev.mulberry.node.shipping.codec.EarlyCancelsDecoder;
 import dev.mulberry.node.shipping.codec.EarlyMassCancelsDecoder;
 import dev.mulberry.node.shipping.codec.EarlyMassCancelsDecoder.MassCancelsDecoder;
@@ -12,6 +13,7 @@ import dev.mulberry.node.shipping.codec.HeartbeatDecoder;
 import dev.mulberry.node.shipping.codec.MessageHeaderDecoder;
 import dev.mulberry.node.shipping.codec.SiteFlagsDecoder;
 import dev.mulberry.node.shipping.codec.SiteProgressDecoder;
+import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -25,7 +27,9 @@ final class ShippingReader {
         /** {@code batch} and {@code events} are valid only during the call. The events are unchecked, and may be empty. */
         void onEventBatch(int source, EventBatchDecoder batch, DirectBuffer events);
 
-        void onEarlyCancel(int source, int senderIncarnation, PendingCancel cancel);
+        void onEarlyCancels(int source, int senderIncarnation, EarlyCancelBatch batch);
+
+        void onCancelAcknowledgement(int source, long sequence, boolean isFromScan);
 
         void onEarlyMassCancel(int source, int senderIncarnation, PendingMassCancel massCancel);
     }
@@ -50,9 +54,15 @@ final class ShippingReader {
         } else if (templateId == HeartbeatDecoder.TEMPLATE_ID && blockLength >= HeartbeatDecoder.BLOCK_LENGTH) {
             heartbeat.wrapAndApplyHeader(buffer, offset, header);
             handler.onHeartbeat(source, readHeartbeat());
-        } else if (templateId == EarlyCancelsDecoder.TEMPLATE_ID && blockLength >= EarlyCancelsDecoder.BLOCK_LENGTH) {
+        } else if (templateId == EarlyCancelsDecoder.TEMPLATE_ID
+                && blockLength >= EarlyCancelsDecoder.sequenceEncodingOffset()) {
             earlyCancels.wrapAndApplyHeader(buffer, offset, header);
             readEarlyCancels(handler, source, tailLength - EarlyCancelsDecoder.CancelsDecoder.HEADER_SIZE);
+        } else if (templateId == CancelAcknowledgementDecoder.TEMPLATE_ID
+                && blockLength >= CancelAcknowledgementDecoder.BLOCK_LENGTH) {
+            CancelAcknowledgementDecoder acknowledgement =
+                    new CancelAcknowledgementDecoder().wrapAndApplyHeader(buffer, offset, header);
+            handler.onCancelAcknowledgement(source, acknowledgement.sequence(), acknowledgement.fromScan() != 0);
         } else if (templateId == EarlyMassCancelsDecoder.TEMPLATE_ID
                 && blockLength >= EarlyMassCancelsDecoder.BLOCK_LENGTH) {
             readEarlyMassCancels(
@@ -79,13 +89,17 @@ final class ShippingReader {
                 || (long) cancels.count() * cancels.actingBlockLength() > availableBytes) {
             return;
         }
+        List<PendingCancel> items = new ArrayList<>(cancels.count());
         for (EarlyCancelsDecoder.CancelsDecoder cancel : cancels) {
-            handler.onEarlyCancel(
-                    source,
-                    earlyCancels.senderIncarnation(),
-                    new PendingCancel(
-                            cancel.accountId(), cancel.requestId(), cancel.instrumentId(), cancel.targetRequestId()));
+            items.add(new PendingCancel(
+                    cancel.accountId(), cancel.requestId(), cancel.instrumentId(), cancel.targetRequestId()));
         }
+        handler.onEarlyCancels(
+                source,
+                earlyCancels.senderIncarnation(),
+                header.blockLength() >= EarlyCancelsDecoder.BLOCK_LENGTH
+                        ? new EarlyCancelBatch(earlyCancels.sequence(), earlyCancels.fromScan() != 0, items)
+                        : new EarlyCancelBatch(EarlyCancelBatch.NO_SEQUENCE, /* isFromScan= */ true, items));
     }
 
     private void readEarlyMassCancels(

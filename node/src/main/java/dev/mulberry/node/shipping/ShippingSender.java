@@ -7,6 +7,7 @@ import dev.mulberry.node.reference.RestrictionVersion;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Counters;
 import dev.mulberry.node.shard.Shard;
+import dev.mulberry.node.shipping.codec.CancelAcknowledgementEncoder;
 import dev.mulberry.node.shipping.codec.EarlyCancelsEncoder;
 import dev.mulberry.node.shipping.codec.EarlyMassCancelsEncoder;
 import dev.mulberry.node.shipping.codec.EventBatchEncoder;
@@ -125,13 +126,15 @@ final class ShippingSender {
         }
     }
 
-    void sendEarlyCancels(int destination, List<PendingCancel> cancels) {
+    void sendEarlyCancels(int destination, EarlyCancelBatch batch) {
         EarlyCancelsEncoder cancelsEncoder = new EarlyCancelsEncoder();
         EarlyCancelsEncoder.CancelsEncoder group = cancelsEncoder
                 .wrapAndApplyHeader(output, 0, header)
                 .senderIncarnation(getIncarnation())
-                .cancelsCount(cancels.size());
-        for (PendingCancel cancel : cancels) {
+                .sequence(batch.sequence())
+                .fromScan((short) (batch.isFromScan() ? 1 : 0))
+                .cancelsCount(batch.cancels().size());
+        for (PendingCancel cancel : batch.cancels()) {
             group.next()
                     .accountId(cancel.accountId())
                     .instrumentId(cancel.instrumentId())
@@ -139,6 +142,14 @@ final class ShippingSender {
                     .targetRequestId(cancel.targetRequestId());
         }
         sendOutput(destination, cancelsEncoder.limit());
+    }
+
+    void sendCancelAcknowledgement(int destination, EarlyCancelBatch batch) {
+        CancelAcknowledgementEncoder encoder = new CancelAcknowledgementEncoder()
+                .wrapAndApplyHeader(output, 0, header)
+                .sequence(batch.sequence())
+                .fromScan((short) (batch.isFromScan() ? 1 : 0));
+        sendOutput(destination, encoder.limit());
     }
 
     void sendEarlyMassCancels(int destination, List<PendingMassCancel> massCancels) {

@@ -1,7 +1,6 @@
 package dev.mulberry.node.shipping;
 
 import dev.mulberry.engine.CommandWriter;
-import dev.mulberry.engine.PendingCancel;
 import dev.mulberry.engine.PendingMassCancel;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.ImportResult;
@@ -11,7 +10,6 @@ import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.node.shard.ShardService;
 import dev.mulberry.node.shipping.codec.EventBatchDecoder;
-import java.util.concurrent.atomic.LongAdder;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +22,7 @@ public final class ShippingService implements ShardService {
     private final ShippingSender sender;
     private final CommandWriter commands;
     private final DiskReserveGuard diskGuard;
-    private final UnappliedMassCancels unappliedMassCancels;
-    private final LongAdder earlyCancelCounter;
+
     private @Nullable LeaderSession session;
 
     public ShippingService(Shard shard, ShippingCodecs codecs, SiteLinkTable statusTable) {
@@ -35,8 +32,6 @@ public final class ShippingService implements ShardService {
         commands = codecs.commands;
         sender = new ShippingSender(shard, codecs);
         diskGuard = new DiskReserveGuard(shard);
-        unappliedMassCancels = new UnappliedMassCancels(shard);
-        earlyCancelCounter = shard.getNodeContext().getCounters().getCounter("shipping_early_cancels");
     }
 
     @Override
@@ -61,12 +56,12 @@ public final class ShippingService implements ShardService {
 
     @Override
     public void onLeadershipGained() {
-        session = new LeaderSession(shard, sender, commands, statusTable, getMonotonicNanos());
+        session = new LeaderSession(shard, sender, commands, diskGuard, statusTable, getMonotonicNanos());
     }
 
     @Override
     public void onLeadershipLost() {
-        unappliedMassCancels.clear();
+
         if (session != null) {
             session.close();
             session = null;
@@ -124,29 +119,23 @@ public final class ShippingService implements ShardService {
         }
 
         @Override
-        public void onEarlyCancel(int source, int senderIncarnation, PendingCancel cancel) {
-            if (session != null
-                    && isActiveRemote(source, senderIncarnation)
-                    && shard.getEngine()
-                            .needsEarlyCancel(cancel.accountId(), cancel.targetRequestId(), cancel.instrumentId())) {
-                earlyCancelCounter.increment();
-                int length = commands.writeEarlyCancel(
-                        cancel.accountId(), cancel.requestId(), cancel.instrumentId(), cancel.targetRequestId());
-                shard.propose(commands.getBuffer(), 0, length);
+        public void onEarlyCancels(int source, int senderIncarnation, EarlyCancelBatch batch) {
+            if (session != null && isActiveRemote(source, senderIncarnation)) {
+                session.getEarlyCancels().onCancels(source, batch);
+            }
+        }
+
+        @Override
+        public void onCancelAcknowledgement(int source, long sequence, boolean isFromScan) {
+            if (session != null && isRemote(source)) {
+                session.onCancelAcknowledgement(Address.getSite(source), sequence, isFromScan, getMonotonicNanos());
             }
         }
 
         @Override
         public void onEarlyMassCancel(int source, int senderIncarnation, PendingMassCancel massCancel) {
-            if (session != null
-                    && isActiveRemote(source, senderIncarnation)
-                    && shard.getEngine().needsEarlyMassCancel(massCancel)
-                    && !unappliedMassCancels.containsMassCancel(massCancel)
-                    && diskGuard.admitEarlyMassCancel(massCancel.accountId(), massCancel.instrumentId())) {
-                earlyCancelCounter.increment();
-                int length = commands.writeEarlyMassCancel(massCancel);
-                shard.propose(commands.getBuffer(), 0, length);
-                unappliedMassCancels.addMassCancel(massCancel);
+            if (session != null && isActiveRemote(source, senderIncarnation)) {
+                session.getEarlyCancels().onMassCancel(massCancel);
             }
         }
 

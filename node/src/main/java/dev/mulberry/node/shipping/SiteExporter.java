@@ -39,7 +39,7 @@ final class SiteExporter {
         localSite = shard.getNodeContext().getSite();
         Arrays.setAll(streamsByOrigin, origin -> new OutboundStream(shard, sender, link, origin, pollRequester));
         Arrays.setAll(lagsByOrigin, _ -> new ImportLag());
-        cancelForwarder = new CancelForwarder(shard, sender, link);
+        cancelForwarder = new CancelForwarder(shard, sender, link, pollRequester);
         deferredForwarder = new DeferredMassCancelForwarder(shard, sender, link);
     }
 
@@ -48,11 +48,13 @@ final class SiteExporter {
         ShardEngine engine = shard.getEngine();
         long nowNanos = shard.getLoopContext().getTimeSource().getMonotonicNanos();
         boolean isReceiverBehind = false;
+        int requestedOriginMask = 0;
         for (int origin = 0; origin < streamsByOrigin.length; origin++) {
             LogProgress request = link.getView(origin).log();
             streamsByOrigin[origin].applyRequest(request, isNewSession);
             boolean isOverdue =
                     lagsByOrigin[origin].checkOverdue(request.committedIndex(), engine.getLastIndex(origin), nowNanos);
+            requestedOriginMask |= request.limitIndex() > 0 ? 1 << origin : 0;
             isReceiverBehind |= request.limitIndex() > 0 && (isOverdue || link.isBehind(engine, origin));
         }
         if (isNewSession) {
@@ -61,6 +63,7 @@ final class SiteExporter {
             deferredForwarder.restartScan();
         }
         cancelForwarder.setActive(isReceiverBehind);
+        cancelForwarder.setRequestedOrigins(requestedOriginMask);
         if (link.isRetired(engine)) {
             suspendSending();
         }
@@ -71,6 +74,10 @@ final class SiteExporter {
             stream.suspendSending();
         }
         cancelForwarder.setActive(false);
+    }
+
+    CancelForwarder getCancelForwarder() {
+        return cancelForwarder;
     }
 
     boolean isArchiveMissing() {
@@ -116,13 +123,11 @@ final class SiteExporter {
 
     /** @param confirmationIndex the last local event whose confirmation this site is asked for, or 0 */
     long poll(long confirmationIndex, long nowNanos) {
+        cancelForwarder.continueScans(nowNanos);
         // The backlog waits, because it may start with the target of one of these cancels.
         if (cancelForwarder.isInFirstScan()) {
-            cancelForwarder.scanNextRows(nowNanos);
             cancelForwarder.flushCancels();
-            if (cancelForwarder.isInFirstScan()) {
-                return nowNanos;
-            }
+            return deferredForwarder.poll(nowNanos);
         }
         hasUrgentEvent |= hasCancel && nowNanos >= quietFromNanos;
         if (hasUrgentEvent || nowNanos >= sendDeadlineNanos) {
@@ -131,7 +136,7 @@ final class SiteExporter {
             sendDeadlineNanos = hasSendableEvents() ? nowNanos : Loop.NO_DEADLINE;
         }
         cancelForwarder.flushCancels();
-        if (sendDeadlineNanos == Loop.NO_DEADLINE && (hasSendableEvents() || cancelForwarder.isScanDue(nowNanos))) {
+        if (sendDeadlineNanos == Loop.NO_DEADLINE && hasSendableEvents()) {
             sendDeadlineNanos = ticks.computeNextSendTick(link.getLeaderNodeId(), nowNanos);
         }
         long deadlineNanos = Math.min(sendDeadlineNanos, deferredForwarder.poll(nowNanos));
@@ -142,9 +147,7 @@ final class SiteExporter {
     }
 
     private void sendBatches(long confirmationIndex, long nowNanos) {
-        if (cancelForwarder.isScanDue(nowNanos)) {
-            cancelForwarder.scanNextRows(nowNanos);
-        }
+
         // A saturated loop polls rarely, and would fall behind at one batch per poll.
         long batchCount = 1 + Math.max(0, nowNanos - sendDeadlineNanos) / LATENESS_PER_BATCH_NANOS;
         Urgency urgency = hasUrgentEvent ? Urgency.IMPORT : Urgency.NONE;

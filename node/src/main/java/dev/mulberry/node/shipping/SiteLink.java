@@ -148,9 +148,9 @@ final class SiteLink {
     }
 
     float getCatchUpSpeed() {
-        return latest != null && latest.catchUpSpeed() >= CatchUpController.MIN_SPEED
+        return latest != null && latest.catchUpSpeed() >= CatchUpSpeed.MIN_SPEED
                 ? latest.catchUpSpeed()
-                : CatchUpController.MIN_SPEED;
+                : CatchUpSpeed.MIN_SPEED;
     }
 
     int getLeaderNodeId() {

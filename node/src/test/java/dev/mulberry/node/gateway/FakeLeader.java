@@ -185,6 +185,11 @@ final class FakeLeader extends InMemoryLeader {
     }
 
     @Override
+    public BackgroundScheduler getBackgroundScheduler() {
+        return backgroundScheduler;
+    }
+
+    @Override
     public LoopContext getLoopContext() {
         return loop;
     }

@@ -4,14 +4,11 @@ import static dev.mulberry.node.shipping.ThreeSites.A;
 import static dev.mulberry.node.shipping.ThreeSites.B;
 import static dev.mulberry.node.shipping.ThreeSites.C;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Site c returns from a partition while every node stays busy, and the load continues. */
 class BusyCatchUpTest {
@@ -30,7 +27,7 @@ class BusyCatchUpTest {
         sites.runLoad(PARTITION_MILLIS, ordersPerMillisecond);
         sites.network.healLinks();
 
-        sites.runLoad((int) (1.2 * PARTITION_MILLIS / (CatchUpController.MIN_SPEED - 1)), ordersPerMillisecond);
+        sites.runLoad((int) (1.2 * PARTITION_MILLIS / (CatchUpSpeed.MIN_SPEED - 1)), ordersPerMillisecond);
 
         assertThat(measureLag(sites, A, C)).isLessThan(Duration.ofMillis(100));
         assertThat(measureLag(sites, C, A)).isLessThan(Duration.ofMillis(100));
@@ -38,9 +35,6 @@ class BusyCatchUpTest {
 
     /** A saturated loop proposes rarely, so its events have equal timestamps with long gaps between them. */
     @Test
-    @ExpectedToFail(
-            value = "gaps between large entries count as idle time, so the backlog is imported at 1.7 times its speed",
-            withExceptions = MultipleFailuresError.class)
     void saturatedSiteImportsTheBacklogOfSaturatedSitesSlowly() {
         int ordersPerMillisecond = 20;
         ThreeSites sites = new ThreeSites(1, 1);
@@ -58,8 +52,7 @@ class BusyCatchUpTest {
 
         sites.runLoad(2_000, ordersPerMillisecond);
 
-        assertAll(() -> assertThat(initialLag.minus(measureLag(sites, A, C)))
-                .isBetween(Duration.ofMillis(200), Duration.ofMillis(800)));
+        assertThat(initialLag.minus(measureLag(sites, A, C))).isBetween(Duration.ofMillis(200), Duration.ofMillis(800));
     }
 
     private static Duration measureLag(ThreeSites sites, int origin, int importer) {

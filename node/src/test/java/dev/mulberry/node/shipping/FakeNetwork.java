@@ -16,6 +16,7 @@ import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
@@ -62,6 +63,7 @@ final class FakeNetwork implements Transport {
     private final TimeSource timeSource;
     private final RandomGenerator random;
     private Consumer<Message> observer = _ -> {};
+    private IntPredicate dropFilter = _ -> false;
     private double faultProbability;
     private int siteWithoutBulkConnection = -1;
     private long messageCount;
@@ -78,6 +80,7 @@ final class FakeNetwork implements Transport {
                 || (Address.isBulk(destination) && Address.getSite(destination) == siteWithoutBulkConnection)
                 || (dropsHeartbeats[Address.getSite(source)][Address.getSite(destination)]
                         && MessageHeaders.getTemplateId(buffer, offset) == HeartbeatDecoder.TEMPLATE_ID)
+                || dropFilter.test(MessageHeaders.getTemplateId(buffer, offset))
                 || drawFault()) {
             return true;
         }
@@ -106,6 +109,11 @@ final class FakeNetwork implements Transport {
 
     void setObserver(Consumer<Message> observer) {
         this.observer = observer;
+    }
+
+    /** Drops the messages whose template id {@code filter} accepts. */
+    void setDropFilter(IntPredicate filter) {
+        dropFilter = filter;
     }
 
     void setFaultProbability(double faultProbability) {

@@ -11,7 +11,9 @@ import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.event.ImportResult;
 import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.BackgroundScheduler;
 import dev.mulberry.node.runtime.FixedLoopContext;
+import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.NodeId;
@@ -42,6 +44,7 @@ final class FakeShard extends InMemoryLeader {
     private final Map<EventType, Integer> ownEventCounts = new EnumMap<>(EventType.class);
     private final List<Integer> fillCountsAfterImports = new ArrayList<>();
     private final RaftGroup raftGroup;
+    private final BackgroundScheduler backgroundScheduler;
     private NodeContext node;
     private ShippingService service;
     private boolean isOriginLogVerified;
@@ -51,12 +54,15 @@ final class FakeShard extends InMemoryLeader {
     private long clockOffsetNanos;
     private long stepIntervalNanos;
     private long nextStepNanos;
+    private long nanosPerInput;
+    private long maxStepNanos;
 
     /** Starts a site whose replicas have all restarted with {@code committedEntries} on their disks. */
     FakeShard(ThreeSites sites, int site, List<byte[]> committedEntries) {
         super(site, 0, sites.bufferScale);
         this.sites = sites;
         this.site = site;
+        backgroundScheduler = new BackgroundScheduler(sites);
         raftGroup = new RaftGroup(
                 NodeId.of(site, 1),
                 RaftSettings.DEFAULTS,
@@ -94,6 +100,27 @@ final class FakeShard extends InMemoryLeader {
         stepIntervalNanos = interval.toNanos();
     }
 
+    /** Makes each command and imported event occupy the loop for {@code cost}, and each row of the engine for a twelfth of that. */
+    void setInputCost(Duration cost) {
+        nanosPerInput = cost.toNanos();
+    }
+
+    /** Delays the next step, as work of this length would. */
+    void occupyLoop(long durationNanos) {
+        nextStepNanos += durationNanos;
+        maxStepNanos = Math.max(maxStepNanos, nextStepNanos - sites.getMonotonicNanos());
+    }
+
+    /** Returns the longest time for which the loop has been occupied. A request waits for the rest of one step, and for its own. */
+    Duration getMaxStepDuration() {
+        return Duration.ofNanos(maxStepNanos);
+    }
+
+    @Override
+    public void onEntryWork(int inputCount, long rowCount) {
+        occupyLoop(inputCount * nanosPerInput + rowCount * nanosPerInput / 12);
+    }
+
     void runStep() {
         long nowNanos = sites.getMonotonicNanos();
         if (nowNanos < nextStepNanos) {
@@ -111,9 +138,12 @@ final class FakeShard extends InMemoryLeader {
         if (TimeUnit.NANOSECONDS.toMillis(nowNanos) % sites.backgroundIntervalMillis == 0) {
             executor.runPendingTasks();
         }
+        backgroundScheduler.poll();
         for (int pollCount = 0; deadlineNanos <= nowNanos && (pollCount == 0 || stepIntervalNanos == 0); pollCount++) {
             assertThat(pollCount).as("polls without waiting").isLessThan(10_000);
-            deadlineNanos = service.poll(nowNanos);
+            deadlineNanos = Loop.NO_DEADLINE;
+            long nextNanos = service.poll(nowNanos);
+            deadlineNanos = Math.min(deadlineNanos, nextNanos);
         }
     }
 
@@ -178,6 +208,11 @@ final class FakeShard extends InMemoryLeader {
     @Override
     public NodeContext getNodeContext() {
         return node;
+    }
+
+    @Override
+    public BackgroundScheduler getBackgroundScheduler() {
+        return backgroundScheduler;
     }
 
     @Override

@@ -2,7 +2,6 @@ package dev.mulberry.node.shipping;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mulberry.engine.PendingCancel;
 import dev.mulberry.engine.PendingMassCancel;
 import dev.mulberry.node.shipping.codec.EventBatchDecoder;
 import java.nio.ByteBuffer;
@@ -72,8 +71,14 @@ class ShippingReaderTest implements ShippingReader.Handler {
     }
 
     @Override
-    public void onEarlyCancel(int source, int senderIncarnation, PendingCancel cancel) {
-        receivedValues.add(cancel);
+    public void onEarlyCancels(int source, int senderIncarnation, EarlyCancelBatch batch) {
+        assertThat(batch.sequence()).isEqualTo(EarlyCancelBatch.NO_SEQUENCE);
+        receivedValues.addAll(batch.cancels());
+    }
+
+    @Override
+    public void onCancelAcknowledgement(int source, long sequence, boolean isFromScan) {
+        receivedValues.add(sequence);
     }
 
     @Override

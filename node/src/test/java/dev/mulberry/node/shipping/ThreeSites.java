@@ -107,12 +107,25 @@ final class ThreeSites implements TimeSource {
 
     /** Returns the request id of the new offer. */
     long postOffer(int site, long quantity) {
-        proposeCommand(site, commands.writePost(DEALER, ++lastRequestId, INSTRUMENT, Side.SELL, PRICE, quantity, 0, 0));
+        return postOffer(site, INSTRUMENT, quantity);
+    }
+
+    long postOffer(int site, int instrumentId, long quantity) {
+        proposeCommand(
+                site, commands.writePost(DEALER, ++lastRequestId, instrumentId, Side.SELL, PRICE, quantity, 0, 0));
         return lastRequestId;
     }
 
+    void cancelOffer(int site, int instrumentId, long offerId) {
+        proposeCommand(site, commands.writeCancel(DEALER, ++lastRequestId, instrumentId, offerId));
+    }
+
+    boolean isFillable(int site, int instrumentId, long offerId) {
+        return getEngine(site).isFillable(DEALER, offerId, instrumentId);
+    }
+
     void cancelOffer(int site, long offerId) {
-        proposeCommand(site, commands.writeCancel(DEALER, ++lastRequestId, INSTRUMENT, offerId));
+        cancelOffer(site, INSTRUMENT, offerId);
     }
 
     long placeRestingOrder(int site) {
@@ -153,7 +166,7 @@ final class ThreeSites implements TimeSource {
     }
 
     boolean isFillable(int site, long offerId) {
-        return getEngine(site).isFillable(DEALER, offerId, INSTRUMENT);
+        return isFillable(site, INSTRUMENT, offerId);
     }
 
     /** Sends {@code ordersPerMillisecond} orders of one unit to every site for {@code durationMillis}. */

@@ -1,0 +1,42 @@
+package dev.mulberry.node.shipping;
+
+import dev.mulberry.engine.state.WorkBudget;
+import dev.mulberry.node.runtime.BackgroundWork;
+import dev.mulberry.node.shard.BackgroundCredit;
+import dev.mulberry.node.shard.Shard;
+import java.util.function.BooleanSupplier;
+
+/** Gives the backlogs of one shard the loop's background share, behind the early cancels that may name their postings. */
+final class BacklogAdmission {
+    private static final int ROWS_PER_EVENT = WorkBudget.ROWS_PER_STEP + WorkBudget.ROWS_PER_EVENT;
+
+    private final CatchUpSpeed speed = new CatchUpSpeed();
+    private final BackgroundCredit credit;
+    private final BooleanSupplier hasQueuedCancels;
+
+    BacklogAdmission(Shard shard, BooleanSupplier hasQueuedCancels, Runnable grantListener) {
+        this.hasQueuedCancels = hasQueuedCancels;
+        credit = new BackgroundCredit(shard, BackgroundWork.BACKLOG_IMPORT, () -> {
+            speed.endWait(shard.getLoopContext().getTimeSource().getMonotonicNanos());
+            grantListener.run();
+        });
+    }
+
+    CatchUpSpeed getSpeed() {
+        return speed;
+    }
+
+    boolean isHeldByCancels() {
+        return hasQueuedCancels.getAsBoolean();
+    }
+
+    /** Returns whether the share has time for one more event, and if so charges for it. */
+    boolean tryAcquireEvent(long nowNanos) {
+        if (!credit.requestCredit()) {
+            speed.beginWait(nowNanos);
+            return false;
+        }
+        credit.spendRows(ROWS_PER_EVENT);
+        return true;
+    }
+}
