@@ -3,6 +3,7 @@ package dev.mulberry.client;
 import dev.mulberry.client.session.LeaderRoute;
 import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.client.session.SessionOptions;
+import dev.mulberry.transport.HandshakeHandler;
 import dev.mulberry.transport.RevokedKeysFile;
 import dev.mulberry.transport.Sockets;
 import io.netty.bootstrap.Bootstrap;
@@ -73,11 +74,8 @@ public final class MulberryClient implements AutoCloseable {
             throw new IllegalArgumentException("threadCount must be positive: " + threadCount);
         }
         try (InputStream certificates = Files.newInputStream(authorityCertificateFile)) {
-            SslContext sslContext = SslContextBuilder.forClient()
-                    .trustManager(certificates)
-                    .endpointIdentificationAlgorithm("HTTPS")
-                    .protocols("TLSv1.3")
-                    .build();
+            SslContext sslContext = HandshakeHandler.buildContext(
+                    SslContextBuilder.forClient().trustManager(certificates).endpointIdentificationAlgorithm("HTTPS"));
             return new MulberryClient(
                     sslContext, authorityCertificateFile.resolveSibling(RevokedKeysFile.NAME), threadCount);
         }

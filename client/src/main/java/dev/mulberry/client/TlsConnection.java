@@ -3,6 +3,7 @@ package dev.mulberry.client;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.session.Connector;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.transport.HandshakeHandler;
 import dev.mulberry.transport.RevokedKeysFile;
 import dev.mulberry.transport.TlsHandover;
 import dev.mulberry.transport.TlsStream;
@@ -62,7 +63,8 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Connec
                 newChannel
                         .pipeline()
                         .addLast(
-                                sslContext.newHandler(newChannel.alloc(), address.getHostString(), address.getPort()),
+                                new HandshakeHandler(sslContext.newEngine(
+                                        newChannel.alloc(), address.getHostString(), address.getPort())),
                                 TlsConnection.this);
             }
         };

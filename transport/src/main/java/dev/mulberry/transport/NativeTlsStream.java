@@ -10,31 +10,30 @@ import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
-import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
-import io.netty.internal.tcnative.SSL;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
+import javax.net.ssl.SSLException;
 import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stream on Linux. It takes its socket's events straight from Netty's epoll loop, and calls BoringSSL directly.
+ * The stream on Linux. It takes its socket's events straight from Netty's epoll loop, and passes the bytes to a {@link RecordLayer}.
  *
  * <p>With thousands of connections, each is out of the processor's cache when its next message comes, so a message
  * costs about one cache miss per object that it touches. This class leaves out the channel, its pipeline and the {@code
  * SSLEngine}, and allocates only for bytes that the socket does not take at once. See journal/decisions/peer-transport.md.
  *
- * <p>Invariant: the descriptor and the native addresses are used only while {@link #open} is true, except that the descriptor stays valid until the last send in the {@link SendQueue} has been reaped.
+ * <p>Invariant: the descriptor and the record layer are used only while {@link #open} is true, except that the descriptor stays valid until the last send in the {@link SendQueue} has been reaped.
  */
 final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle, SendQueue.Owner {
-    /** Room for an alert that BoringSSL writes while it reads. It answers a key update with the next write. */
-    private static final int ALERT_BUFFER_BYTES = 64;
+    /** The limit of RFC 8446, section 5.2. */
+    private static final int MAX_RECORD_BYTES = RecordCipher.HEADER_BYTES + TrafficKey.MAX_CONTENT_BYTES + 256;
 
     /** Edge triggering saves epoll a second look at each socket that has been read. It reports errors in any case. */
     private static final EpollIoOps PAUSED_INTEREST = EpollIoOps.EPOLLET.with(EpollIoOps.EPOLLERR);
@@ -45,13 +44,15 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle, S
 
     private final RecordBuffers buffers = RecordBuffers.ofCurrentThread();
     private final Socket socket;
-    private final long ssl;
-    private final long bio;
     private final Receiver receiver;
     private final EpollSocketChannel channel;
-    private final ReferenceCountedOpenSslEngine engine;
     private final IoEventLoop eventLoop;
     private final Queue<ByteBuf> queuedOutput;
+    private RecordLayer recordLayer;
+
+    /** The start of a record that the last read brought, or null. */
+    private @Nullable ByteBuf partialRecord;
+
     private @Nullable IoRegistration registration;
     private @Nullable SendQueue sendQueue;
     private int unreapedSendCount;
@@ -60,28 +61,22 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle, S
     private boolean inputPaused;
     private boolean open = true;
 
-    /** Takes a deregistered {@code channel} and one reference to its {@code engine}, which nothing else may call. */
-    NativeTlsStream(
-            EpollSocketChannel channel,
-            ReferenceCountedOpenSslEngine engine,
-            IoEventLoop eventLoop,
-            Receiver receiver) {
+    /** Takes a deregistered {@code channel} and its {@code recordLayer}. */
+    NativeTlsStream(EpollSocketChannel channel, RecordLayer recordLayer, IoEventLoop eventLoop, Receiver receiver) {
         this.channel = channel;
-        this.engine = engine;
+        this.recordLayer = recordLayer;
         this.eventLoop = eventLoop;
         this.receiver = receiver;
         // A second wrapper of the descriptor, because a new object lies in memory beside this one.
         socket = new Socket(channel.fd().intValue());
         queuedOutput = new ArrayDeque<>(0);
-        ssl = engine.sslPointer();
-        bio = SSL.bioNewByteBuffer(ssl, ALERT_BUFFER_BYTES);
     }
 
-    TlsStream startReading(byte[] partialRecord) {
+    TlsStream startReading(byte[] recordStart) {
         try {
             CongestionControl.selectForPath(socket);
-            buffers.getCiphertext().putBytes(0, partialRecord);
-            buffers.decryptRecords(ssl, bio, partialRecord.length);
+            buffers.getCiphertext().putBytes(0, recordStart);
+            savePartialRecord(0, recordStart.length);
             Future<IoRegistration> registered = eventLoop.register(this);
             if (!registered.isSuccess()) {
                 throw new IOException("cannot register the socket", registered.cause());
@@ -115,6 +110,8 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle, S
             if (open && (unreadInput || events.contains(END_EVENTS))) {
                 updateInterest();
             }
+        } catch (SSLException e) {
+            closeWithAlert(e);
         } catch (IOException | RuntimeException e) {
             closeSocket(e);
         }
@@ -173,7 +170,7 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle, S
         try {
             for (int written = 0; written < length && open; written += RecordBuffers.MAX_PIECE_BYTES) {
                 int pieceLength = Math.min(RecordBuffers.MAX_PIECE_BYTES, length - written);
-                transmitCiphertext(buffers.encryptRecords(ssl, bio, buffer, offset + written, pieceLength));
+                transmitCiphertext(recordLayer.encryptRecords(buffers, buffer, offset + written, pieceLength));
             }
         } catch (IOException e) {
             closeSocket(e);
@@ -182,33 +179,79 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle, S
 
     @Override
     public void close() {
-        try {
-            if (open) {
-                transmitCiphertext(buffers.encryptCloseAlert(ssl, bio));
-            }
-            closeSocket(null);
-        } catch (IOException e) {
-            closeSocket(e);
-        }
+        closeWithAlert(null);
+    }
+
+    /** Returns whether BoringSSL has been replaced. For tests. */
+    boolean hasCompactRecordLayer() {
+        return recordLayer instanceof CompactRecordLayer;
     }
 
     /** Reads once, which bounds the input of one connection per iteration. */
     private void readRecords() throws IOException {
-        int ciphertextLength = open
-                ? socket.recvAddress(buffers.getCiphertext().addressOffset(), 0, RecordBuffers.MAX_PIECE_BYTES)
-                : 0;
-        unreadInput = ciphertextLength == RecordBuffers.MAX_PIECE_BYTES;
-        boolean endOfInput = ciphertextLength < 0;
-        if (ciphertextLength > 0) {
-            int length = buffers.decryptRecords(ssl, bio, ciphertextLength);
-            endOfInput = buffers.isEndOfInput();
-            if (length > 0) {
-                receiver.onBytesReceived(buffers.getInput(), 0, length);
-            }
+        if (!open) {
+            return;
         }
-        if (endOfInput) {
+        UnsafeBuffer ciphertext = buffers.getCiphertext();
+        int savedLength = partialRecord == null ? 0 : partialRecord.readableBytes();
+        int readLength = socket.recvAddress(ciphertext.addressOffset() + savedLength, 0, RecordBuffers.MAX_PIECE_BYTES);
+        unreadInput = readLength == RecordBuffers.MAX_PIECE_BYTES;
+        if (readLength > 0) {
+            if (partialRecord != null) {
+                ciphertext.putBytes(0, partialRecord.nioBuffer(), savedLength);
+            }
+            deliverRecords(savedLength + readLength);
+        }
+        if (readLength < 0 || (open && recordLayer.isEndOfInput())) {
             close();
         }
+    }
+
+    private void deliverRecords(int ciphertextLength) throws SSLException {
+        int recordsLength = measureWholeRecords(ciphertextLength);
+        savePartialRecord(recordsLength, ciphertextLength - recordsLength);
+        int length = recordsLength == 0 ? 0 : recordLayer.decryptRecords(buffers, recordsLength);
+        if (recordLayer instanceof BoringSslRecordLayer library) {
+            CompactRecordLayer successor = library.findSuccessor();
+            if (successor != null) {
+                recordLayer = successor;
+                library.release();
+            }
+        }
+        if (length > 0) {
+            receiver.onBytesReceived(buffers.getInput(), 0, length);
+        }
+    }
+
+    private int measureWholeRecords(int ciphertextLength) throws SSLException {
+        int offset = 0;
+        while (ciphertextLength - offset >= RecordCipher.HEADER_BYTES) {
+            int recordLength = TrafficKey.readRecordLength(buffers.getCiphertext(), offset);
+            if (recordLength > MAX_RECORD_BYTES) {
+                throw new SSLException("a record has " + recordLength + " bytes; the limit is " + MAX_RECORD_BYTES);
+            }
+            if (recordLength > ciphertextLength - offset) {
+                break;
+            }
+            offset += recordLength;
+        }
+        return offset;
+    }
+
+    private void savePartialRecord(int offset, int length) {
+        if (partialRecord != null) {
+            partialRecord.release();
+            partialRecord = null;
+        }
+        if (length > 0) {
+            partialRecord = copyBytes(buffers.getCiphertext(), offset, length);
+        }
+    }
+
+    private ByteBuf copyBytes(DirectBuffer buffer, int offset, int length) {
+        return channel.alloc()
+                .directBuffer(length)
+                .writeBytes(buffer.byteBuffer().slice(offset, length));
     }
 
     private void transmitCiphertext(int length) throws IOException {
@@ -234,9 +277,7 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle, S
 
     private void queueOutput(DirectBuffer buffer, int offset, int length) {
         queuedBytes += length;
-        queuedOutput.add(channel.alloc()
-                .directBuffer(length)
-                .writeBytes(buffer.byteBuffer().slice(offset, length)));
+        queuedOutput.add(copyBytes(buffer, offset, length));
         if (queuedOutput.size() == 1) {
             updateInterest();
         }
@@ -262,6 +303,17 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle, S
         Objects.requireNonNull(registration).submit(queuedBytes == 0 ? input : input.with(EpollIoOps.EPOLLOUT));
     }
 
+    private void closeWithAlert(@Nullable Throwable cause) {
+        try {
+            if (open) {
+                transmitCiphertext(recordLayer.encryptFinalAlert(buffers));
+            }
+            closeSocket(cause);
+        } catch (IOException e) {
+            closeSocket(cause == null ? e : cause);
+        }
+    }
+
     private void closeSocket(@Nullable Throwable cause) {
         if (!open) {
             return;
@@ -273,7 +325,8 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle, S
         queuedOutput.forEach(ByteBuf::release);
         queuedOutput.clear();
         queuedBytes = 0;
-        engine.release();
+        recordLayer.release();
+        savePartialRecord(0, 0);
         if (unreapedSendCount == 0) {
             closeDescriptor();
         }

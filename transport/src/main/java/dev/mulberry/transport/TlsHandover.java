@@ -7,14 +7,11 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
-import io.netty.handler.ssl.SslHandler;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLEngine;
 
 /**
- * A connection between its handshake, which Netty's {@link SslHandler} runs, and its life as a {@link TlsStream},
+ * A connection between its handshake, which a {@link HandshakeHandler} runs, and its life as a {@link TlsStream},
  * possibly on another event loop. It reads nothing meanwhile.
  */
 @FunctionalInterface
@@ -24,24 +21,30 @@ public interface TlsHandover {
 
     /**
      * Takes {@code channel} from its event loop, on which it then calls one of the two callbacks. The channel's {@link
-     * SslHandler} must have completed its handshake and have nothing left to write.
+     * HandshakeHandler} must have completed its handshake and have nothing left to write.
      */
     @SuppressWarnings("FutureReturnValueIgnored") // The listener handles both outcomes.
     static void detachChannel(Channel channel, Consumer<TlsHandover> onDetached, Runnable onClosed) {
         channel.deregister().addListener(deregistered -> {
-            SSLEngine anyEngine = channel.isActive()
-                    ? channel.pipeline().get(SslHandler.class).engine()
-                    : null;
-            if (anyEngine == null || anyEngine.isInboundDone() || anyEngine.isOutboundDone()) {
+            HandshakeHandler handler = channel.isActive() ? channel.pipeline().get(HandshakeHandler.class) : null;
+            if (handler == null
+                    || handler.engine().isInboundDone()
+                    || handler.engine().isOutboundDone()) {
                 channel.close();
                 onClosed.run();
             } else if (channel instanceof EpollSocketChannel epollChannel
-                    && anyEngine instanceof ReferenceCountedOpenSslEngine engine
-                    && "BoringSSL".equals(OpenSsl.versionString())) {
+                    && handler.engine() instanceof ReferenceCountedOpenSslEngine engine
+                    && HandshakeHandler.hasBoringSsl()) {
                 engine.retain();
+                TrafficSecret inboundSecret = handler.findSecret(/* ofClient= */ !engine.getUseClientMode());
+                TrafficSecret outboundSecret = handler.findSecret(/* ofClient= */ engine.getUseClientMode());
                 byte[] partialRecord = removeTlsHandler(channel);
-                onDetached.accept((eventLoop, receiver) ->
-                        new NativeTlsStream(epollChannel, engine, eventLoop, receiver).startReading(partialRecord));
+                onDetached.accept((eventLoop, receiver) -> new NativeTlsStream(
+                                epollChannel,
+                                new BoringSslRecordLayer(engine, inboundSecret, outboundSecret),
+                                eventLoop,
+                                receiver)
+                        .startReading(partialRecord));
             } else {
                 onDetached.accept(
                         (eventLoop, receiver) -> new PipelineTlsStream(channel, receiver).startReading(eventLoop));
@@ -59,7 +62,7 @@ public interface TlsHandover {
                 bytes = ByteBufUtil.getBytes(input);
             }
         };
-        channel.pipeline().replace(SslHandler.class, "collector", collector);
+        channel.pipeline().replace(HandshakeHandler.class, "collector", collector);
         return collector.bytes;
     }
 }

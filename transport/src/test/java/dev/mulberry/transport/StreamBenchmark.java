@@ -44,14 +44,11 @@ public final class StreamBenchmark {
                 .subject("CN=node")
                 .setIsCertificateAuthority(true)
                 .buildSelfSigned();
-        SslContext serverTls = SslContextBuilder.forServer(
-                        identity.getKeyPair().getPrivate(), identity.getCertificate())
-                .protocols("TLSv1.3")
-                .build();
-        SslContext clientTls = SslContextBuilder.forClient()
+        SslContext serverTls = HandshakeHandler.buildContext(
+                SslContextBuilder.forServer(identity.getKeyPair().getPrivate(), identity.getCertificate()));
+        SslContext clientTls = HandshakeHandler.buildContext(SslContextBuilder.forClient()
                 .trustManager(identity.getCertificate())
-                .endpointIdentificationAlgorithm(null)
-                .build();
+                .endpointIdentificationAlgorithm(null));
         Endpoint server = new Endpoint(/* isServer= */ true);
         Endpoint client = new Endpoint(/* isServer= */ false);
         IoEventLoopGroup handshakeThreads = new MultiThreadIoEventLoopGroup(1, Sockets.createIoHandlerFactory());
@@ -118,7 +115,7 @@ public final class StreamBenchmark {
             return new ChannelInitializer<>() {
                 @Override
                 protected void initChannel(Channel channel) {
-                    SslHandler handler = tls.newHandler(channel.alloc());
+                    SslHandler handler = new HandshakeHandler(tls.newEngine(channel.alloc()));
                     var unused = handler.handshakeFuture()
                             .addListener(done -> channel.eventLoop()
                                     .execute(() -> TlsHandover.detachChannel(

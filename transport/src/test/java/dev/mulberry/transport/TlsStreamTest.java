@@ -35,6 +35,28 @@ class TlsStreamTest {
     }
 
     @Test
+    void usesTheCompactRecordLayerWhereItCan() throws Exception {
+        boolean isExpected = transport == Transport.NATIVE || transport == Transport.NATIVE_CLIENT;
+
+        assertThat(sockets.hasCompactRecordLayer()).isEqualTo(isExpected && HandshakeHandler.hasCompactRecordLayer());
+    }
+
+    @Test
+    void joinsRecordsThatArriveInPieces() throws Exception {
+        byte[] bytes = createBytes(40_000);
+        byte[] records = sockets.encryptAtPeer(bytes);
+
+        for (int offset = 0, length = 1; offset < records.length; offset += length, length += length / 2 + 1) {
+            sockets.plainPeer.getOutputStream().write(records, offset, Math.min(length, records.length - offset));
+            // The first task ends after the write, and the second follows a read.
+            sockets.streamLoop.submit(() -> {}).get();
+            sockets.streamLoop.schedule(() -> {}, 1, TimeUnit.MILLISECONDS).get();
+        }
+
+        assertThat(sockets.takeBytes(bytes.length)).isEqualTo(bytes);
+    }
+
+    @Test
     void continuesInBothDirectionsAcrossKeyUpdates() throws Exception {
         for (int length : new int[] {1, 16_384, 16_385, 300_000}) {
             // In TLS 1.3 this sends a KeyUpdate that requests one in return.

@@ -17,6 +17,7 @@ import dev.mulberry.server.tls.NodeTls;
 import dev.mulberry.storage.FileSystem;
 import dev.mulberry.storage.StorageFile;
 import dev.mulberry.storage.file.LocalFileSystem;
+import dev.mulberry.transport.HandshakeHandler;
 import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.OpenSsl;
 import java.io.IOException;
@@ -185,6 +186,11 @@ public final class HostChecks {
                 "libraries",
                 (Epoll.isAvailable() ? "epoll" : "NIO") + " and " + (OpenSsl.isAvailable() ? "BoringSSL" : "JDK TLS"),
                 "the faster native libraries need Linux on x86-64 and a temporary directory without noexec"));
+        findings.add(warnUnless(
+                HandshakeHandler.hasCompactRecordLayer(),
+                "TLS records",
+                HandshakeHandler.hasCompactRecordLayer() ? "OpenSSL 3" : "the library of the handshake",
+                "install libcrypto.so.3 (libssl3 or openssl-libs), which saves a tenth of a gateway loop's time"));
     }
 
     private void checkTcpSettings() throws IOException {

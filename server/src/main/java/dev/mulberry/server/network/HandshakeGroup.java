@@ -1,5 +1,6 @@
 package dev.mulberry.server.network;
 
+import dev.mulberry.transport.HandshakeHandler;
 import dev.mulberry.transport.Sockets;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -90,7 +91,7 @@ public final class HandshakeGroup implements AutoCloseable {
             @Override
             protected void initChannel(Channel channel) {
                 channel.config().setOption(ChannelOption.TCP_NODELAY, true);
-                SslHandler tlsHandler = tls.newHandler(channel.alloc());
+                SslHandler tlsHandler = new HandshakeHandler(tls.newEngine(channel.alloc()));
                 // Handshake has its own timeout, and a peer that does not read must not delay a close.
                 tlsHandler.setHandshakeTimeoutMillis(0);
                 tlsHandler.setCloseNotifyFlushTimeoutMillis(100);

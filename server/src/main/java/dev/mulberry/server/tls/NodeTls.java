@@ -1,5 +1,7 @@
 package dev.mulberry.server.tls;
 
+import static dev.mulberry.transport.HandshakeHandler.buildContext;
+
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.ConfigurationException;
 import dev.mulberry.server.config.NodeConfiguration;
@@ -8,7 +10,6 @@ import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProtocols;
 import java.io.File;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -93,9 +94,5 @@ public record NodeTls(
         }
         var _ = CertificateAuthority.readKeyPair(certificate, cluster.getKeyFile(node));
         return certificate;
-    }
-
-    private static SslContext buildContext(SslContextBuilder builder) throws SSLException {
-        return builder.protocols(SslProtocols.TLS_v1_3).build();
     }
 }

@@ -1,0 +1,38 @@
+# Who protects a TLS record
+
+## Problem
+
+In a profile of the whole cluster at the peak, TLS took 6.1 µs of a gateway loop's 34 per request, and 5.8 of the generator's 38. That is 2.6 µs for a record of
+about 120 bytes, whose AES-GCM takes 0.35. Netty's pipeline and `SSLEngine` were [already gone](peer-transport.md). The rest is cache misses on BoringSSL's state of each connection:
+0.7 µs went to `bioSetByteBuffer` alone, which stores two fields. [Prefetching that state](../measurements/gateway-cost.md#tls-and-sockets) is unsafe, and this kernel has no TLS of its own.
+
+## Options
+
+A C program encrypted 120 bytes for one of 1,044 connections at a time, on a Zen 4 VM with other work. *Cold* means after a loopback send, a receive and 300 random loads.
+
+| AES-128-GCM, ns per record | Warm | Cold | |
+|---|---|---|---|
+| OpenSSL 3.0's EVP, a context per connection | 853 | 1,931 | |
+| EVP, one context and a new key per record | 711 | 1,269 | |
+| **OpenSSL's provider functions, a new key per record** | 490 | 869 | Chosen: a documented interface of a library that the system updates |
+| Nettle, a new key per record | 372 | 783 | Fewer hosts have it |
+| BoringSSL's AEAD, contexts in one array | 347 | 835 | Netty's library does not export it. The program called it by its offset in the symbol table |
+| BoringSSL's AEAD, a new key per record | 350 | 671 | The same |
+
+**Wrong guess.** We expected a compact row of expanded keys to win. Expanding the key again for each record is faster in both libraries: it takes less time than the misses on its tables.
+The JDK's `Cipher` was not measured. It allocates several objects for each nonce, and the generator must not collect during a run. Amazon's provider exports only its JNI functions.
+
+## Decision
+
+BoringSSL runs the handshake. `CompactRecordLayer` then frames the records, and OpenSSL encrypts and authenticates them, which is how kernel TLS divides the work. A connection
+keeps a key, an IV and a counter for each direction. An earlier decision rejected a record layer of our own as cryptography that we wrote. This one contains no primitive, and these measures limit its risk:
+
+- **It starts only after it has reproduced BoringSSL's results.** BoringSSL reveals the secrets but not the sequence numbers. Until the first data has passed in both directions, each record that BoringSSL
+  accepted or produced is decrypted again, which finds its number. If that fails, BoringSSL keeps the connection.
+- **It covers one cipher suite,** the one that nodes and the Java library negotiate. BoringSSL keeps clients that prefer AES-256, as OpenSSL's do by default, and every connection on a JVM before 24 or a host without `libcrypto.so.3`.
+- Tests run it against the JDK's TLS in both roles and against `openssl s_client`, with padding and key updates. Others invert each bit of a record, replay and drop records, and send each malformed control record.
+
+**Rejected: finding the inbound sequence number without BoringSSL's verdict.** The first record after the handover could then be a replay of an earlier one. For the same reason the handshake's engine must consume only whole records:
+otherwise an old record could arrive as the body of a forged header, which BoringSSL would buffer without checking it.
+
+The [usage limit of a key](tls-key-limit.md) still closes the connection, so that one rule covers all record layers.
