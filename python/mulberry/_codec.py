@@ -10,7 +10,13 @@ from .model import Book, Fill, FillBatch, Level, Outcome, Report, Request, Resol
 JsonObject = dict[str, Any]
 T = TypeVar("T")
 
-_CONVERTERS_BY_FIELD: Mapping[str, Callable[[Any], object]] = {"price": Decimal, "tick_size": Decimal, "side": Side}
+_CONVERTERS_BY_FIELD: Mapping[str, Callable[[Any], object]] = {
+    "price": Decimal,
+    "tick_size": Decimal,
+    "reference_price": Decimal,
+    "price_band_percent": Decimal,
+    "side": Side,
+}
 
 
 def _list_field_names(record_type: Any) -> tuple[str, ...]:

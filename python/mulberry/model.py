@@ -187,12 +187,16 @@ class Book:
 
 @dataclass(frozen=True, slots=True)
 class Instrument:
-    """A rule of 0 is no rule."""
+    """A rule of 0 is no rule. price_type is "UNIT" or "PERCENT"."""
 
     symbol: str
     tick_size: Decimal
     lot_size: int
     min_quantity: int
+    reference_price: Decimal
+    price_band_percent: Decimal
+    max_order_value: int
+    price_type: str
     halted: bool
     delisted: bool
 

@@ -133,6 +133,30 @@
     <field name="cancelPostings" id="4" type="uint8" description="Applies to a close"/>
   </sbe:message>
 
+  <sbe:message name="DefineRiskRules" id="60" sinceVersion="4" description="Takes effect with PublishDefinitions">
+    <group name="instruments" id="1">
+      <field name="instrumentId" id="2" type="int32"/>
+      <field name="priceBandPercent" id="3" type="int64" description="Scaled like a price"/>
+      <field name="maxOrderValue" id="4" type="int64"/>
+      <field name="priceType" id="5" type="uint8" description="The client protocol's PriceType"/>
+    </group>
+  </sbe:message>
+
+  <sbe:message name="DefineReferencePrices" id="61" sinceVersion="4" description="Takes effect with PublishDefinitions">
+    <field name="definedCount" id="1" type="int32" description="The number of rows before a log dropped the superseded ones"/>
+    <group name="instruments" id="2">
+      <field name="instrumentId" id="3" type="int32"/>
+      <field name="referencePrice" id="4" type="int64"/>
+    </group>
+  </sbe:message>
+
+  <sbe:message name="DefineDailyLimits" id="62" sinceVersion="4" description="Takes effect with PublishDefinitions">
+    <group name="firms" id="1">
+      <field name="firmId" id="2" type="int32"/>
+      <field name="maxValue" id="3" type="int64" description="0 removes the limit"/>
+    </group>
+  </sbe:message>
+
   <!-- Exchange. A (count, digest) pair identifies the set of changes in a prefix of a log, in any order. -->
 
   <sbe:message name="ChangeLogHead" id="20" description="From a control group's leader to every node of the cluster">

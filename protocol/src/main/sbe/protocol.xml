@@ -73,6 +73,10 @@
       <validValue name="BUY" description="A buy order or a bid">0</validValue>
       <validValue name="SELL" description="A sell order or an offer">1</validValue>
     </enum>
+    <enum name="PriceType" encodingType="uint8">
+      <validValue name="UNIT" description="A value is the price times the quantity">0</validValue>
+      <validValue name="PERCENT" description="Prices are in percent of par, so a value is a hundredth of that">1</validValue>
+    </enum>
     <enum name="TimeInForce" encodingType="uint8">
       <validValue name="IOC">0</validValue>
       <validValue name="FOK">1</validValue>
@@ -125,6 +129,9 @@
       <validValue name="ACCOUNT_DISABLED">22</validValue>
       <validValue name="UNKNOWN_COMMAND">23</validValue>
       <validValue name="REQUEST_EXPIRED">24</validValue>
+      <validValue name="PRICE_OUT_OF_BAND" description="The price is too far from the instrument's reference price">30</validValue>
+      <validValue name="ORDER_VALUE_LIMIT" description="The value exceeds the instrument's maximum order value">31</validValue>
+      <validValue name="DAILY_VALUE_LIMIT" description="The site did not obtain enough of the firm's daily value limit in time">32</validValue>
       <validValue name="OVERLOADED">40</validValue>
       <validValue name="RATE_LIMIT">41</validValue>
       <validValue name="UNAVAILABLE">42</validValue>
@@ -492,7 +499,7 @@
   <!-- Client: looks up one symbol or, if symbol is empty, lists one page of instruments in id order. -->
   <sbe:message name="InstrumentQuery" id="33">
     <field name="queryId" id="1" type="int64"/>
-    <field name="firstInstrumentId" id="2" type="int32" description="The start of the page, which has up to 4,096 instruments"/>
+    <field name="firstInstrumentId" id="2" type="int32" description="The start of the page, which has up to 3,000 instruments"/>
     <field name="symbol" id="3" type="symbol"/>
   </sbe:message>
 
@@ -516,6 +523,13 @@
     <group name="fillRules" id="14" sinceVersion="5" description="Those of the instruments that have a minimum fill quantity">
       <field name="instrumentId" id="15" type="int32"/>
       <field name="minFillQuantity" id="16" type="int32" description="The smallest fill, and the smallest remainder of a posting"/>
+    </group>
+    <group name="riskRules" id="17" sinceVersion="5" description="Those of the instruments that have a risk rule">
+      <field name="instrumentId" id="18" type="int32"/>
+      <field name="referencePrice" id="19" type="price" description="The middle of the price band; 0 for no band"/>
+      <field name="priceBandPercent" id="20" type="price" description="Half of the band's width, in percent of referencePrice; 0 for no band"/>
+      <field name="maxOrderValue" id="21" type="int64" description="The highest value of a posting or order; 0 for none"/>
+      <field name="priceType" id="22" type="PriceType"/>
     </group>
   </sbe:message>
 
@@ -665,6 +679,7 @@
       <field name="buyerRequestId" id="20" type="int64"/>
       <field name="sellerAccountId" id="21" type="int32"/>
       <field name="sellerRequestId" id="22" type="int64"/>
+      <field name="priceType" id="40" type="PriceType"/>
     </group>
     <data name="timeZone" id="23" type="varText" description="That of the venue's schedule, such as America/New_York. UTC without a schedule"/>
   </sbe:message>

@@ -4,8 +4,10 @@ import dev.mulberry.client.Administration;
 import dev.mulberry.client.Session;
 import dev.mulberry.client.model.InstrumentDefinition;
 import dev.mulberry.client.model.InstrumentDetails;
+import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.InstrumentRules;
 import dev.mulberry.protocol.Prices;
+import dev.mulberry.protocol.RiskRules;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -36,7 +39,8 @@ final class InstrumentsCommand {
         @Parameters(
                 paramLabel = "FILE",
                 description =
-                        "A CSV file with the column symbol, and optionally tick_size, lot_size, min_quantity and min_fill_quantity.")
+                        "A CSV file with the column symbol, and optionally tick_size, lot_size, min_quantity, min_fill_quantity,"
+                                + " reference_price, price_band_percent, max_order_value and price_type.")
         private Path file = Path.of("");
 
         @Option(
@@ -48,24 +52,26 @@ final class InstrumentsCommand {
         @Override
         CompletableFuture<String> sendChange(Session session) throws IOException {
             return new Administration(session)
-                    .defineInstruments(readFile(readRulesBySymbol(session).keySet()));
+                    .defineInstruments(readFile(readDetailsBySymbol(session).keySet()));
         }
 
         @Override
         Table tabulateChanges(Session session) throws IOException {
-            Map<String, InstrumentRules> rulesBySymbol = readRulesBySymbol(session);
-            Table table = new Table("action", "symbol", "tick_size", "lot_size", "min_quantity", "min_fill_quantity");
-            for (InstrumentDefinition instrument : readFile(rulesBySymbol.keySet())) {
-                InstrumentRules existing = rulesBySymbol.get(instrument.symbol());
-                InstrumentRules rules = instrument.updateRules(existing == null ? InstrumentRules.NONE : existing);
-                if (!rules.equals(existing)) {
-                    table.addRow(
-                            existing == null ? "create" : "update",
-                            instrument.symbol(),
-                            Prices.toDecimal(rules.tickSize()),
-                            rules.lotSize(),
-                            rules.minQuantity(),
-                            rules.minFillQuantity());
+            Map<String, InstrumentDetails> detailsBySymbol = readDetailsBySymbol(session);
+            Table table = createTable(List.of("action", "symbol"), List.of());
+            for (InstrumentDefinition instrument : readFile(detailsBySymbol.keySet())) {
+                InstrumentDetails existing = detailsBySymbol.get(instrument.symbol());
+                InstrumentRules rules =
+                        instrument.updateRules(existing == null ? InstrumentRules.NONE : existing.rules());
+                RiskRules riskRules =
+                        instrument.risk().updateRules(existing == null ? RiskRules.NONE : existing.riskRules());
+                if (existing == null || !rules.equals(existing.rules()) || !riskRules.equals(existing.riskRules())) {
+                    addRow(
+                            table,
+                            List.of(existing == null ? "create" : "update", instrument.symbol()),
+                            rules,
+                            riskRules,
+                            List.of());
                 }
             }
             return table;
@@ -76,9 +82,9 @@ final class InstrumentsCommand {
                     file, ignoredColumns, existingSymbols, acceptedSymbols, this::printNote);
         }
 
-        private static Map<String, InstrumentRules> readRulesBySymbol(Session session) {
+        private static Map<String, InstrumentDetails> readDetailsBySymbol(Session session) {
             return session.listInstrumentDetails().join().stream()
-                    .collect(Collectors.toMap(details -> details.instrument().symbol(), InstrumentDetails::rules));
+                    .collect(Collectors.toMap(details -> details.instrument().symbol(), details -> details));
         }
     }
 
@@ -86,18 +92,15 @@ final class InstrumentsCommand {
     static final class ListCommand extends SessionCommand {
         @Override
         int runSession(Session session) {
-            Table table = new Table(
-                    "id", "symbol", "shard", "tick_size", "lot_size", "min_quantity", "min_fill_quantity", "state");
+            Table table = createTable(List.of("id", "symbol", "shard"), List.of("state"));
             for (InstrumentDetails details : session.listInstrumentDetails().join()) {
-                table.addRow(
-                        details.instrument().id(),
-                        details.instrument().symbol(),
-                        details.instrument().shard(),
-                        Prices.toDecimal(details.rules().tickSize()),
-                        details.rules().lotSize(),
-                        details.rules().minQuantity(),
-                        details.rules().minFillQuantity(),
-                        details.delisted() ? "delisted" : details.halted() ? "halted" : "open");
+                Instrument instrument = details.instrument();
+                addRow(
+                        table,
+                        List.of(instrument.id(), instrument.symbol(), instrument.shard()),
+                        details.rules(),
+                        details.riskRules(),
+                        List.of(details.delisted() ? "delisted" : details.halted() ? "halted" : "open"));
             }
             printTable(table);
             return ExitCode.OK;
@@ -113,5 +116,20 @@ final class InstrumentsCommand {
         CompletableFuture<String> sendChange(Session session) {
             return new Administration(session).delistInstrument(symbol);
         }
+    }
+
+    private static Table createTable(List<String> firstColumns, List<String> lastColumns) {
+        return new Table(Stream.of(firstColumns, ReferenceFiles.RULE_COLUMNS, lastColumns)
+                .flatMap(List::stream)
+                .toArray(String[]::new));
+    }
+
+    private static void addRow(
+            Table table, List<?> firstCells, InstrumentRules rules, RiskRules riskRules, List<?> lastCells) {
+        List<?> ruleCells = List.of(
+                Prices.toDecimal(rules.tickSize()), rules.lotSize(), rules.minQuantity(), rules.minFillQuantity());
+        table.addRow(Stream.of(firstCells, ruleCells, RiskColumns.formatRules(riskRules), lastCells)
+                .flatMap(List::stream)
+                .toArray());
     }
 }

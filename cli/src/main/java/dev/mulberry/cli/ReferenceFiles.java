@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The CSV files of instruments and accounts. A file is checked in full, with line numbers, before any of it is sent. */
@@ -45,6 +46,10 @@ final class ReferenceFiles {
     private static final String MAX_RATE = "max_requests_per_second";
     private static final String SUSPEND_AFTER = "suspend_after_ms";
     private static final String FIRM = "firm";
+
+    static final List<String> RULE_COLUMNS = Stream.concat(
+                    Stream.of(TICK_SIZE, LOT_SIZE, MIN_QUANTITY, MIN_FILL_QUANTITY), RiskColumns.NAMES.stream())
+            .toList();
 
     private ReferenceFiles() {}
 
@@ -66,30 +71,25 @@ final class ReferenceFiles {
         String symbolColumn = CsvFile.resolveColumn(file, SYMBOL, SYMBOL_ALIASES, ignoredColumns);
         IdentifierCheck identifiers =
                 new IdentifierCheck(List.of(existingSymbols, listSymbols(file, symbolColumn)), symbolColumn);
-        List<String> notes = CsvFile.readRows(
-                file,
-                List.of(symbolColumn),
-                List.of(TICK_SIZE, LOT_SIZE, MIN_QUANTITY, MIN_FILL_QUANTITY),
-                ignoredColumns,
-                row -> {
-                    String symbol = row.getRequiredText(symbolColumn);
-                    if (!Instrument.isValidSymbol(symbol)) {
-                        throw new IllegalArgumentException(Instrument.describeInvalidSymbol(symbol));
-                    }
-                    if (!existingSymbols.contains(symbol) && !acceptedSymbols.contains(symbol)) {
-                        requirePlausibleSymbol(symbol, spellings.computeIfAbsent(symbol, _ -> symbol), identifiers);
-                    }
-                    InstrumentDefinition instrument = new InstrumentDefinition(
-                            symbol,
-                            row.hasValue(TICK_SIZE) ? TickSizes.parseTickSize(row, TICK_SIZE) : null,
-                            parseLimit(row, LOT_SIZE, Integer.MAX_VALUE),
-                            parseLimit(row, MIN_QUANTITY, EngineSettings.MAX_QUANTITY),
-                            parseLimit(row, MIN_FILL_QUANTITY, Integer.MAX_VALUE));
-                    if (!instrument.equals(instrumentsBySymbol.computeIfAbsent(symbol, _ -> instrument))) {
-                        throw new IllegalArgumentException(
-                                "symbol " + symbol + " is listed twice, with different rules");
-                    }
-                });
+        List<String> notes = CsvFile.readRows(file, List.of(symbolColumn), RULE_COLUMNS, ignoredColumns, row -> {
+            String symbol = row.getRequiredText(symbolColumn);
+            if (!Instrument.isValidSymbol(symbol)) {
+                throw new IllegalArgumentException(Instrument.describeInvalidSymbol(symbol));
+            }
+            if (!existingSymbols.contains(symbol) && !acceptedSymbols.contains(symbol)) {
+                requirePlausibleSymbol(symbol, spellings.computeIfAbsent(symbol, _ -> symbol), identifiers);
+            }
+            InstrumentDefinition instrument = new InstrumentDefinition(
+                    symbol,
+                    row.hasValue(TICK_SIZE) ? TickSizes.parseTickSize(row, TICK_SIZE) : null,
+                    parseLimit(row, LOT_SIZE, Integer.MAX_VALUE),
+                    parseLimit(row, MIN_QUANTITY, EngineSettings.MAX_QUANTITY),
+                    parseLimit(row, MIN_FILL_QUANTITY, Integer.MAX_VALUE),
+                    RiskColumns.parseRules(row));
+            if (!instrument.equals(instrumentsBySymbol.computeIfAbsent(symbol, _ -> instrument))) {
+                throw new IllegalArgumentException("symbol " + symbol + " is listed twice, with different rules");
+            }
+        });
         notes.forEach(noteOutput);
         return requireRows(file, List.copyOf(instrumentsBySymbol.values()));
     }
@@ -190,7 +190,7 @@ final class ReferenceFiles {
         return Firm.requireValidName(firm);
     }
 
-    private static @Nullable Long parseLimit(CsvRow row, String column, long maxValue) {
+    static @Nullable Long parseLimit(CsvRow row, String column, long maxValue) {
         if (!row.hasValue(column)) {
             return null;
         }

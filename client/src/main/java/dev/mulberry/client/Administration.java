@@ -3,12 +3,14 @@ package dev.mulberry.client;
 import dev.mulberry.client.model.AccountDefinition;
 import dev.mulberry.client.model.InstrumentDefinition;
 import dev.mulberry.client.model.MulberryException;
+import dev.mulberry.client.model.RiskDefinition;
 import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.TradingSchedule;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -23,7 +25,7 @@ public final class Administration {
     /** Keeps a command's body within the protocol's limit. */
     private static final int INSTRUMENTS_PER_COMMAND = 60_000;
 
-    private static final int DEFINITIONS_PER_COMMAND = 15_000;
+    private static final int DEFINITIONS_PER_COMMAND = 6_000;
     private static final int ACCOUNTS_PER_COMMAND = 3_500;
 
     private final Session session;
@@ -51,9 +53,11 @@ public final class Administration {
             return loadInstruments(
                     instruments.stream().map(InstrumentDefinition::symbol).toList());
         }
-        boolean hasFillRules = instruments.stream().anyMatch(instrument -> instrument.minFillQuantity() != null);
+        boolean hasNewRules = instruments.stream()
+                .anyMatch(instrument -> instrument.minFillQuantity() != null
+                        || !instrument.risk().equals(RiskDefinition.UNCHANGED));
         return loadInBatches(
-                hasFillRules ? "instruments.define-fills" : "instruments.define",
+                hasNewRules ? "instruments.define-all" : "instruments.define",
                 DEFINITIONS_PER_COMMAND,
                 instruments.stream().map(Administration::formatInstrument).toList());
     }
@@ -114,6 +118,11 @@ public final class Administration {
                 formatLimit(suspendAfterMillis));
     }
 
+    /** Limits the value that the orders of {@code firm} fill in one day, at all sites together. 0 removes the limit. */
+    public CompletableFuture<String> limitFirm(String firm, long maxDailyValue) {
+        return runNewCommand("firms.limit", List.of(List.of(firm, Long.toString(maxDailyValue))));
+    }
+
     /** Cancels everything that {@code account} has, and refuses its further requests. Works at a site that is cut off. */
     public CompletableFuture<String> disableAccount(String account) {
         return disableAccount(account, generateId());
@@ -157,26 +166,26 @@ public final class Administration {
      * #resumeTrading} of the empty symbol ends it. Works at a site that is cut off.
      */
     public CompletableFuture<String> startPreOpen() {
-        return runTradingDayCommand("pre-open", List.of());
+        return runNewCommand("pre-open", List.of());
     }
 
     /** Replaces the schedule. The venue enters its current phase at once, except that an operator's restriction stays. */
     public CompletableFuture<String> loadSchedule(TradingSchedule schedule) {
-        return runTradingDayCommand("schedule.load", schedule.encodeRows());
+        return runNewCommand("schedule.load", schedule.encodeRows());
     }
 
     /** Returns JSON with a {@code summary} of the phase, and the {@code schedule} as the rows of {@link TradingSchedule#decodeRows}. */
     public CompletableFuture<String> readSchedule() {
-        return runTradingDayCommand("schedule.show", List.of());
+        return runNewCommand("schedule.show", List.of());
     }
 
     /** Removes the schedule. The venue stays in its current phase. */
     public CompletableFuture<String> clearSchedule() {
-        return runTradingDayCommand("schedule.clear", List.of());
+        return runNewCommand("schedule.clear", List.of());
     }
 
     /** A site of release 0.6.0 answers only with the list of its commands. */
-    private CompletableFuture<String> runTradingDayCommand(String command, List<List<String>> rows) {
+    private CompletableFuture<String> runNewCommand(String command, List<List<String>> rows) {
         return session.runOperatorCommand(command, rows).exceptionallyCompose(failure -> {
             Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
             return CompletableFuture.failedFuture(
@@ -209,13 +218,21 @@ public final class Administration {
     }
 
     private static List<String> formatInstrument(InstrumentDefinition instrument) {
-        Long tickSize = instrument.tickSize();
+        RiskDefinition risk = instrument.risk();
         return List.of(
                 instrument.symbol(),
-                tickSize == null ? "" : Prices.format(tickSize),
+                formatPrice(instrument.tickSize()),
                 formatLimit(instrument.lotSize()),
                 formatLimit(instrument.minQuantity()),
-                formatLimit(instrument.minFillQuantity()));
+                formatLimit(instrument.minFillQuantity()),
+                formatPrice(risk.referencePrice()),
+                formatPrice(risk.priceBandPercent()),
+                formatLimit(risk.maxOrderValue()),
+                Objects.toString(risk.priceType(), ""));
+    }
+
+    private static String formatPrice(@Nullable Long price) {
+        return price == null ? "" : Prices.format(price);
     }
 
     private static String formatLimit(@Nullable Long limit) {

@@ -96,7 +96,15 @@ public final class CsvRow {
 
     /** Accepts a decimal comma wherever it cannot be a thousands separator, and in any semicolon-separated file. */
     public BigDecimal getDecimal(String column) {
-        String text = getRequiredText(column);
+        return parseDecimal(column, getRequiredText(column));
+    }
+
+    /** Like {@link #getDecimal}, and accepts a percent sign after the number, which it leaves unscaled. */
+    public BigDecimal getPercentage(String column) {
+        return parseDecimal(column, getRequiredText(column).replaceFirst("\\h*%$", ""));
+    }
+
+    private BigDecimal parseDecimal(String column, String text) {
         if (header.separator() != ';' && THOUSANDS_COMMA.matcher(text).matches()) {
             throw new IllegalArgumentException(describeField(column) + " is ambiguous; write " + text.replace(',', '.')
                     + " or " + text.replace(",", ""));

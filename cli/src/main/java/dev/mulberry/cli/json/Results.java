@@ -110,6 +110,10 @@ final class Results {
                 .put("tick_size", Prices.format(details.rules().tickSize()))
                 .put("lot_size", details.rules().lotSize())
                 .put("min_quantity", details.rules().minQuantity())
+                .put("reference_price", Prices.format(details.riskRules().referencePrice()))
+                .put("price_band_percent", Prices.format(details.riskRules().priceBandPercent()))
+                .put("max_order_value", details.riskRules().maxOrderValue())
+                .put("price_type", details.riskRules().priceType().name())
                 .put("halted", details.halted())
                 .put("delisted", details.delisted());
     }

@@ -9,7 +9,22 @@ public record InstrumentDefinition(
         @Nullable Long tickSize,
         @Nullable Long lotSize,
         @Nullable Long minQuantity,
-        @Nullable Long minFillQuantity) {
+        @Nullable Long minFillQuantity,
+        RiskDefinition risk) {
+    /** Creates a definition that keeps the risk rules. */
+    public InstrumentDefinition(
+            String symbol,
+            @Nullable Long tickSize,
+            @Nullable Long lotSize,
+            @Nullable Long minQuantity,
+            @Nullable Long minFillQuantity) {
+        this(symbol, tickSize, lotSize, minQuantity, minFillQuantity, RiskDefinition.UNCHANGED);
+    }
+
+    /** Creates a definition that keeps all but the risk rules. */
+    public InstrumentDefinition(String symbol, RiskDefinition risk) {
+        this(symbol, null, null, null, null, risk);
+    }
     /** Creates a definition that keeps the minimum fill quantity. */
     public InstrumentDefinition(
             String symbol, @Nullable Long tickSize, @Nullable Long lotSize, @Nullable Long minQuantity) {
@@ -17,7 +32,11 @@ public record InstrumentDefinition(
     }
 
     public boolean hasRules() {
-        return tickSize != null || lotSize != null || minQuantity != null || minFillQuantity != null;
+        return tickSize != null
+                || lotSize != null
+                || minQuantity != null
+                || minFillQuantity != null
+                || !risk.equals(RiskDefinition.UNCHANGED);
     }
 
     public InstrumentRules updateRules(InstrumentRules current) {

@@ -1,9 +1,10 @@
 package dev.mulberry.client.model;
 
 import dev.mulberry.protocol.Instrument;
-import dev.mulberry.protocol.Prices;
+import dev.mulberry.protocol.PriceType;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TradeStatus;
+import dev.mulberry.protocol.Values;
 import java.math.BigDecimal;
 
 /**
@@ -23,9 +24,10 @@ public record Trade(
         Party buyer,
         long buyerRequestId,
         Party seller,
-        long sellerRequestId) {
-    /** Returns the price times the quantity, exactly. */
+        long sellerRequestId,
+        PriceType priceType) {
+    /** Returns the exact {@linkplain Values value}. */
     public BigDecimal computeValue() {
-        return Prices.toDecimal(price).multiply(BigDecimal.valueOf(quantity));
+        return Values.computeExactValue(price, quantity, priceType);
     }
 }

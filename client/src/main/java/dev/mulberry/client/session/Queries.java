@@ -26,6 +26,7 @@ import dev.mulberry.protocol.PendingSitesQueryEncoder;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.QuotaDecoder;
 import dev.mulberry.protocol.QuotaQueryEncoder;
+import dev.mulberry.protocol.RiskRules;
 import dev.mulberry.protocol.ShardLeadersDecoder;
 import dev.mulberry.protocol.ShardLeadersQueryEncoder;
 import dev.mulberry.protocol.Side;
@@ -259,6 +260,14 @@ public final class Queries {
                             details.rules().withMinFillQuantity(row.minFillQuantity()),
                             details.halted(),
                             details.delisted()));
+        }
+        for (InstrumentListDecoder.RiskRulesDecoder row : list.riskRules()) {
+            RiskRules rules =
+                    new RiskRules(row.referencePrice(), row.priceBandPercent(), row.maxOrderValue(), row.priceType());
+            detailsById.computeIfPresent(
+                    row.instrumentId(),
+                    (id, details) -> new InstrumentDetails(
+                            details.instrument(), details.rules(), details.halted(), details.delisted(), rules));
         }
         return List.copyOf(detailsById.values());
     }

@@ -88,7 +88,8 @@ public final class ReportQueries {
                             getParty(row.buyerAccountId()),
                             row.buyerRequestId(),
                             getParty(row.sellerAccountId()),
-                            row.sellerRequestId()));
+                            row.sellerRequestId(),
+                            row.priceType()));
                 }
                 LogRange remainder =
                         new LogRange(range.shard(), range.origin(), page.nextPosition(), range.throughPosition());

@@ -15,6 +15,7 @@ import dev.mulberry.engine.ledger.Request;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Tombstones;
 import dev.mulberry.engine.ledger.Withdrawals;
+import dev.mulberry.engine.site.InstrumentControls;
 import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.site.Sites;
@@ -187,7 +188,31 @@ final class Amends {
         if (isStale(amend, postings.getLastAmendId(posting))) {
             return Reason.STALE_AMEND;
         }
+        if (exceedsMaxValue(amend, posting)) {
+            return Reason.ORDER_VALUE_LIMIT;
+        }
         return rules.canAmendTotal(posting, amend.quantity) ? Reason.NONE : Reason.QUANTITY_LIMIT;
+    }
+
+    /** A gateway cannot check an amend that keeps the price or the quantity. One that lowers the value is always allowed. */
+    private boolean exceedsMaxValue(Request amend, int posting) {
+        InstrumentControls instruments = state.controls().getInstruments();
+        if (postings.getHome(posting) != localSite || !instruments.hasMaxOrderValues()) {
+            return false;
+        }
+        long postedQuantity = escrow.getPostedQuantity(posting);
+        long price = amend.price;
+        if (price == Protocol.UNCHANGED && postings.hasAnyFlag(posting, Postings.FLAG_FROZEN)) {
+            price = pending.getPrice(findReduction(amend, posting));
+        }
+        price = price == Protocol.UNCHANGED ? postings.getPrice(posting) : price;
+        long quantity = amend.quantity == Protocol.UNCHANGED ? postedQuantity : amend.quantity;
+        long value = instruments.computeValue(amend.instrumentId, price, quantity);
+        if (value <= instruments.computeValue(amend.instrumentId, postings.getPrice(posting), postedQuantity)) {
+            return false;
+        }
+        long maxValue = instruments.getMaxOrderValue(amend.instrumentId);
+        return maxValue != 0 && value > maxValue;
     }
 
     /**

@@ -1,21 +1,35 @@
 package dev.mulberry.engine.site;
 
 import dev.mulberry.engine.state.IntMap;
+import dev.mulberry.engine.state.KeyedRows;
+import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.StateStore;
+import dev.mulberry.engine.state.Table;
+import dev.mulberry.protocol.PriceType;
+import dev.mulberry.protocol.Values;
 
-/** The lot sizes, minimum fill quantities and delistings of a shard's instruments. Gateways check requests against them; a halt stops the fills. */
+/** The lot sizes, minimum fill quantities, value rules and delistings of a shard's instruments. Gateways check requests against them; a halt stops the fills. */
 public final class InstrumentControls {
     public static final int FIRST_RULES_VERSION = 4;
     public static final int MIN_FILL_RULES_VERSION = 6;
 
+    private static final RowLayout VALUE_LAYOUT = KeyedRows.createLayout();
+    private static final int MAX_ORDER_VALUE = VALUE_LAYOUT.addLong();
+
     private final IntMap lotSizes;
     private final IntMap minFillQuantities;
     private final IntMap delistedInstruments;
+    private final KeyedRows maxOrderValues;
+
+    /** One bit for each instrument id, which keeps it in the cache for the orders of limited firms. */
+    private final Table percentPrices;
 
     InstrumentControls(StateStore store) {
         lotSizes = new IntMap(store, "instrumentControls.lotSizes");
         minFillQuantities = new IntMap(store, "instrumentControls.minFillQuantities");
         delistedInstruments = new IntMap(store, "instrumentControls.delistedInstruments");
+        maxOrderValues = new KeyedRows(store, "instrumentControls.maxOrderValues", VALUE_LAYOUT);
+        percentPrices = store.createTable("instrumentControls.percentPrices", 1);
     }
 
     /** Returns 0 for an instrument without one. */
@@ -59,5 +73,40 @@ public final class InstrumentControls {
 
     public void delistInstrument(int instrumentId) {
         delistedInstruments.put(instrumentId, 1);
+    }
+
+    public void setValueRules(int instrumentId, long maxOrderValue, PriceType priceType) {
+        int row = maxOrderValues.findRow(instrumentId, 0);
+        if (row != Table.NO_ROW) {
+            maxOrderValues.deleteRow(row);
+        }
+        if (maxOrderValue > 0) {
+            maxOrderValues.getTable().set(maxOrderValues.insertRow(instrumentId, 0), MAX_ORDER_VALUE, maxOrderValue);
+        }
+        percentPrices.setBits(
+                instrumentId / Long.SIZE,
+                instrumentId / Integer.SIZE % 2,
+                1 << instrumentId,
+                priceType == PriceType.PERCENT);
+    }
+
+    public boolean hasMaxOrderValues() {
+        return maxOrderValues.getCount() > 0;
+    }
+
+    /** Returns 0 for an instrument without one. */
+    public long getMaxOrderValue(int instrumentId) {
+        int row = maxOrderValues.findRow(instrumentId, 0);
+        return row == Table.NO_ROW ? 0 : maxOrderValues.getTable().get(row, MAX_ORDER_VALUE);
+    }
+
+    public PriceType getPriceType(int instrumentId) {
+        int bits = percentPrices.getInt(instrumentId / Long.SIZE, instrumentId / Integer.SIZE % 2);
+        return (bits & (1 << instrumentId)) != 0 ? PriceType.PERCENT : PriceType.UNIT;
+    }
+
+    /** See {@link Values#computeValue}. */
+    public long computeValue(int instrumentId, long price, long quantity) {
+        return Values.computeValue(price, quantity, getPriceType(instrumentId));
     }
 }

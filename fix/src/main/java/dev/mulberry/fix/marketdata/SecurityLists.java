@@ -12,6 +12,7 @@ import dev.mulberry.fix.message.RequestRefusal;
 import dev.mulberry.protocol.InstrumentRules;
 import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.RiskRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -135,6 +136,17 @@ public final class SecurityLists {
         }
         if (rules.minFillQuantity() != 0) {
             attributes.add(createTextAttribute("MinFillQuantity=" + rules.minFillQuantity()));
+        }
+        RiskRules riskRules = details.riskRules();
+        if (riskRules.hasPriceBand()) {
+            attributes.add(createTextAttribute("ReferencePrice=" + Prices.format(riskRules.referencePrice())));
+            attributes.add(createTextAttribute("PriceBandPercent=" + Prices.format(riskRules.priceBandPercent())));
+        }
+        if (riskRules.maxOrderValue() != 0) {
+            attributes.add(createTextAttribute("MaxOrderValue=" + riskRules.maxOrderValue()));
+        }
+        if (riskRules.priceType() != RiskRules.NONE.priceType()) {
+            attributes.add(createTextAttribute("PriceType=" + riskRules.formatPriceType()));
         }
         if (!attributes.isEmpty()) {
             entry.setGroup(NoInstrAttrib.FIELD, attributes);

@@ -39,6 +39,9 @@ public final class InstrumentChecks {
             return;
         }
         InstrumentRules.Violation violation = received.details().rules().findViolation(terms.price(), terms.quantity());
+        if (violation == null) {
+            violation = received.details().riskRules().findViolation(terms.price(), terms.quantity());
+        }
         if (violation != null) {
             throw received.createRefusal(violation.reason(), violation.detail(), arrivalTime);
         }

@@ -144,9 +144,9 @@ final class QuoteAnswers {
         return switch (rejection.reason()) {
             case UNKNOWN_INSTRUMENT -> QuoteRejectReason.UNKNOWN_SYMBOL;
             case HALTED -> QuoteRejectReason.EXCHANGE_CLOSED;
-            case QUANTITY_LIMIT, RATE_LIMIT -> QuoteRejectReason.QUOTE_REQUEST_EXCEEDS_LIMIT;
+            case QUANTITY_LIMIT, ORDER_VALUE_LIMIT, RATE_LIMIT -> QuoteRejectReason.QUOTE_REQUEST_EXCEEDS_LIMIT;
             case UNKNOWN_TARGET -> QuoteRejectReason.UNKNOWN_QUOTE;
-            case INVALID_PRICE -> QuoteRejectReason.INVALID_PRICE;
+            case INVALID_PRICE, PRICE_OUT_OF_BAND -> QuoteRejectReason.INVALID_PRICE;
             case NOT_PERMITTED, ACCOUNT_DISABLED -> QuoteRejectReason.NOT_AUTHORIZED_TO_QUOTE_SECURITY;
             default -> QuoteRejectReason.OTHER;
         };

@@ -4,7 +4,10 @@ import dev.mulberry.node.control.codec.AddRestrictionDecoder;
 import dev.mulberry.node.control.codec.CloseVenueDecoder;
 import dev.mulberry.node.control.codec.CompleteCommandDecoder;
 import dev.mulberry.node.control.codec.DefineAccountsDecoder;
+import dev.mulberry.node.control.codec.DefineDailyLimitsDecoder;
 import dev.mulberry.node.control.codec.DefineInstrumentRulesDecoder;
+import dev.mulberry.node.control.codec.DefineReferencePricesDecoder;
+import dev.mulberry.node.control.codec.DefineRiskRulesDecoder;
 import dev.mulberry.node.control.codec.EnterPhaseDecoder;
 import dev.mulberry.node.control.codec.LoadScheduleDecoder;
 import dev.mulberry.node.control.codec.MessageHeaderDecoder;
@@ -52,6 +55,9 @@ final class Change {
                 PutSettingDecoder setting = message.decode(new PutSettingDecoder());
                 yield PolicyKeys.isReadable(setting.key(), setting.value());
             }
+            case DefineRiskRulesDecoder.TEMPLATE_ID,
+                    DefineReferencePricesDecoder.TEMPLATE_ID,
+                    DefineDailyLimitsDecoder.TEMPLATE_ID -> true;
             case CloseVenueDecoder.TEMPLATE_ID -> true;
             case LoadScheduleDecoder.TEMPLATE_ID, EnterPhaseDecoder.TEMPLATE_ID -> ScheduleChanges.isReadable(this);
             default -> message.getTemplateId() <= CompleteCommandDecoder.TEMPLATE_ID;

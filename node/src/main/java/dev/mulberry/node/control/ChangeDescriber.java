@@ -5,8 +5,11 @@ import dev.mulberry.node.control.codec.AddRestrictionDecoder;
 import dev.mulberry.node.control.codec.CloseVenueDecoder;
 import dev.mulberry.node.control.codec.CompleteCommandDecoder;
 import dev.mulberry.node.control.codec.DefineAccountsDecoder;
+import dev.mulberry.node.control.codec.DefineDailyLimitsDecoder;
 import dev.mulberry.node.control.codec.DefineInstrumentRulesDecoder;
 import dev.mulberry.node.control.codec.DefineInstrumentsDecoder;
+import dev.mulberry.node.control.codec.DefineReferencePricesDecoder;
+import dev.mulberry.node.control.codec.DefineRiskRulesDecoder;
 import dev.mulberry.node.control.codec.EnterPhaseDecoder;
 import dev.mulberry.node.control.codec.LoadScheduleDecoder;
 import dev.mulberry.node.control.codec.PublishDefinitionsDecoder;
@@ -19,6 +22,8 @@ import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.InstrumentRules;
+import dev.mulberry.protocol.Prices;
+import dev.mulberry.protocol.RiskRules;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -33,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 final class ChangeDescriber {
     private final Map<Integer, Account> accountsById = new HashMap<>();
     private final Map<Integer, InstrumentRules> rulesByInstrumentId = new HashMap<>();
+    private final Map<Integer, RiskRules> riskRulesByInstrumentId = new HashMap<>();
+    private final Map<Integer, Long> maxDailyValuesByFirmId = new HashMap<>();
     private final Map<String, String> settings = new HashMap<>();
     private final Map<Long, Restriction> restrictionsByChangeId = new HashMap<>();
     private final Deque<Change> unpublishedDefinitions = new ArrayDeque<>();
@@ -50,6 +57,9 @@ final class ChangeDescriber {
         switch (message.getTemplateId()) {
             case DefineInstrumentsDecoder.TEMPLATE_ID,
                     DefineInstrumentRulesDecoder.TEMPLATE_ID,
+                    DefineRiskRulesDecoder.TEMPLATE_ID,
+                    DefineReferencePricesDecoder.TEMPLATE_ID,
+                    DefineDailyLimitsDecoder.TEMPLATE_ID,
                     DefineAccountsDecoder.TEMPLATE_ID -> unpublishedDefinitions.add(change);
             case PublishDefinitionsDecoder.TEMPLATE_ID -> {
                 long lastChangeId =
@@ -100,6 +110,22 @@ final class ChangeDescriber {
                         .forEach(instrument -> addRow(change, "create instrument", instrument.symbol(), ""));
             case DefineAccountsDecoder.TEMPLATE_ID ->
                 ReferenceState.decodeAccounts(message).forEach(account -> describeAccount(change, account));
+            case DefineRiskRulesDecoder.TEMPLATE_ID ->
+                RiskChanges.decodeRules(message)
+                        .forEach((instrumentId, rules) -> addRow(
+                                change,
+                                "set risk rules",
+                                getSymbol(instrumentId),
+                                formatUpdate(rules, riskRulesByInstrumentId.put(instrumentId, rules))));
+            case DefineReferencePricesDecoder.TEMPLATE_ID -> describeReferencePrices(change, message);
+            case DefineDailyLimitsDecoder.TEMPLATE_ID ->
+                RiskChanges.decodeMaxDailyValues(message)
+                        .forEach((firmId, maxValue) -> addRow(
+                                change,
+                                "set firm limit",
+                                names.getFirms().getFirms().get(firmId).name(),
+                                "max_daily_value "
+                                        + formatUpdate(maxValue, maxDailyValuesByFirmId.put(firmId, maxValue))));
             default ->
                 ReferenceState.decodeRules(message)
                         .forEach((instrumentId, rules) -> addRow(
@@ -107,6 +133,17 @@ final class ChangeDescriber {
                                 "set rules",
                                 getSymbol(instrumentId),
                                 formatUpdate(rules, rulesByInstrumentId.put(instrumentId, rules))));
+        }
+    }
+
+    private void describeReferencePrices(Change change, ControlMessage message) {
+        int definedCount = message.decode(new DefineReferencePricesDecoder()).definedCount();
+        if (definedCount > RiskChanges.MAX_LISTED_PRICE_COUNT) {
+            addRow(change, "set reference prices", "", definedCount + " instruments");
+        } else {
+            RiskChanges.decodeReferencePrices(message)
+                    .forEach((instrumentId, price) ->
+                            addRow(change, "set reference price", getSymbol(instrumentId), Prices.format(price)));
         }
     }
 

@@ -22,6 +22,7 @@ final class ChangeLog {
     private final List<Change> changes = new ArrayList<>();
     private final List<Prefix> prefixes = new ArrayList<>(List.of(Prefix.EMPTY));
     private final LongHashSet changeIds = new LongHashSet();
+    private final ReferencePricePruner pruner = new ReferencePricePruner();
 
     /** Returns false, and changes nothing, if the log already has {@code change}. */
     boolean appendChange(Change change) {
@@ -29,7 +30,9 @@ final class ChangeLog {
             return false;
         }
         prefixes.add(getHead().withChange(change));
-        return changes.add(change);
+        changes.add(change);
+        pruner.onChangeAppended(changes);
+        return true;
     }
 
     List<Change> getChanges() {

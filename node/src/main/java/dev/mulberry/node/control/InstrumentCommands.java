@@ -11,6 +11,9 @@ import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.InstrumentRules;
 import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.RiskRules;
+import dev.mulberry.protocol.Values;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +30,8 @@ final class InstrumentCommands {
         InstrumentCommands commands = new InstrumentCommands(node);
         control.registerEdit("instruments.load", Scope.WRITER, commands::defineInstruments);
         control.registerEdit("instruments.define", Scope.WRITER, commands::defineInstruments);
-        // Release 0.6.0 would ignore the fifth argument of instruments.define, and refuses this name.
-        control.registerEdit("instruments.define-fills", Scope.WRITER, commands::defineInstruments);
+        // Release 0.6.0 would ignore the arguments after the fourth of instruments.define, and refuses this name.
+        control.registerEdit("instruments.define-all", Scope.WRITER, commands::defineInstruments);
         control.registerEdit("instruments.delist", Scope.SITE_LEADER, commands::delistInstrument);
     }
 
@@ -40,11 +43,15 @@ final class InstrumentCommands {
         return instrument;
     }
 
-    /** Rows are symbol, tick size, lot size, minimum quantity and minimum fill quantity. An empty rule keeps its value. */
+    /**
+     * Rows are symbol, tick size, lot size, minimum quantity, minimum fill quantity, reference price, price band, maximum order value and
+     * price type. An empty rule keeps its value.
+     */
     private String defineInstruments(List<Arguments> rows, ChangeSet changes) {
         ReferenceData data = changes.getData();
         Map<String, Instrument> createdBySymbol = new LinkedHashMap<>();
         Map<Integer, InstrumentRules> changedRules = new LinkedHashMap<>();
+        Map<Integer, RiskRules> changedRiskRules = new LinkedHashMap<>();
         for (Arguments row : rows) {
             String symbol = row.getText(0);
             if (!Instrument.isValidSymbol(symbol)) {
@@ -60,12 +67,14 @@ final class InstrumentCommands {
                                     nextId, symbol, nextId % node.getTopology().getShardCount()));
             InstrumentRules storedRules = data.getInstrumentRules(instrument.id());
             InstrumentRules rules = parseRules(row, existing == null ? InstrumentRules.NONE : storedRules);
-            if (rules.minFillQuantity() != 0
-                    && node.getSiteRulesVersion() < InstrumentControls.MIN_FILL_RULES_VERSION) {
-                throw new CommandException("min_fill_quantity of " + symbol + " needs rules version "
-                        + InstrumentControls.MIN_FILL_RULES_VERSION
-                        + ", which begins when every site is upgraded; this site has version "
-                        + node.getSiteRulesVersion());
+            RiskRules storedRiskRules = data.getRiskRules().getRules(instrument.id());
+            RiskRules riskRules = parseRiskRules(row, existing == null ? RiskRules.NONE : storedRiskRules);
+            if (rules.minFillQuantity() != 0) {
+                requireRulesVersion(node, InstrumentControls.MIN_FILL_RULES_VERSION, "min_fill_quantity of " + symbol);
+            }
+            if (!riskRules.equals(storedRiskRules)) {
+                requireRulesVersion(node, RiskChanges.FIRST_RULES_VERSION, "a risk rule of " + symbol);
+                changedRiskRules.put(instrument.id(), riskRules);
             }
             if (!rules.equals(storedRules)) {
                 changedRules.put(instrument.id(), rules);
@@ -73,9 +82,29 @@ final class InstrumentCommands {
         }
         // Rules come first, so that an interrupted command leaves no instrument without them.
         changes.defineInstrumentRules(changedRules);
+        RiskChanges.defineRules(changes, changedRiskRules);
         changes.defineInstruments(List.copyOf(createdBySymbol.values()));
         return "created " + createdBySymbol.size() + " instruments; " + (rows.size() - createdBySymbol.size())
-                + " existed" + (changedRules.isEmpty() ? "" : "; set the rules of " + changedRules.size());
+                + " existed" + (changedRules.isEmpty() ? "" : "; set the rules of " + changedRules.size())
+                + describeRiskRules(changedRiskRules.values());
+    }
+
+    static void requireRulesVersion(NodeContext node, int rulesVersion, String subject) {
+        if (node.getSiteRulesVersion() < rulesVersion) {
+            throw new CommandException(subject + " needs rules version " + rulesVersion
+                    + ", which begins when every site is upgraded; this site has version "
+                    + node.getSiteRulesVersion());
+        }
+    }
+
+    private static String describeRiskRules(Collection<RiskRules> changedRules) {
+        long inactiveCount = changedRules.stream()
+                .filter(rules -> rules.priceBandPercent() != 0 && !rules.hasPriceBand())
+                .count();
+        return (changedRules.isEmpty() ? "" : "; set the risk rules of " + changedRules.size())
+                + (inactiveCount == 0
+                        ? ""
+                        : ", of which " + inactiveCount + " have no price band until they get a reference_price");
     }
 
     private String delistInstrument(List<Arguments> rows, ChangeSet changes) {
@@ -88,16 +117,39 @@ final class InstrumentCommands {
 
     private static InstrumentRules parseRules(Arguments row, InstrumentRules current) {
         String symbol = row.getText(0);
-        long tickSize = row.getText(1).isEmpty()
-                ? current.tickSize()
-                : row.parseArgument(1, "tick_size of " + symbol, Prices::parse);
-        if (tickSize < 0) {
-            throw new CommandException("tick_size of " + symbol + " must not be negative: " + row.getText(1));
-        }
         return new InstrumentRules(
-                tickSize,
+                parseDecimal(row, 1, "tick_size of " + symbol, Long.MAX_VALUE, current.tickSize()),
                 (int) row.getNumber(2, "lot_size of " + symbol, Integer.MAX_VALUE, current.lotSize()),
                 row.getNumber(3, "min_quantity of " + symbol, EngineSettings.MAX_QUANTITY, current.minQuantity()),
                 (int) row.getNumber(4, "min_fill_quantity of " + symbol, Integer.MAX_VALUE, current.minFillQuantity()));
+    }
+
+    private static RiskRules parseRiskRules(Arguments row, RiskRules current) {
+        String symbol = row.getText(0);
+        return new RiskRules(
+                parseDecimal(row, 5, "reference_price of " + symbol, Long.MAX_VALUE, current.referencePrice()),
+                parseDecimal(
+                        row,
+                        6,
+                        "price_band_percent of " + symbol,
+                        RiskRules.MAX_PRICE_BAND_PERCENT,
+                        current.priceBandPercent()),
+                row.getNumber(7, "max_order_value of " + symbol, Values.MAX_LIMIT, current.maxOrderValue()),
+                row.getText(8).isEmpty()
+                        ? current.priceType()
+                        : row.parseArgument(8, "rule of " + symbol, RiskRules::parsePriceType));
+    }
+
+    /** Like {@link Arguments#getNumber}, for a number that is scaled like a price. */
+    private static long parseDecimal(Arguments row, int index, String name, long maxValue, long defaultValue) {
+        long value = row.getText(index).isEmpty() ? defaultValue : row.parseArgument(index, name, Prices::parse);
+        if (value < 0) {
+            throw new CommandException(name + " must not be negative: " + row.getText(index));
+        }
+        if (value > maxValue) {
+            throw new CommandException(
+                    name + " must not exceed " + Prices.format(maxValue) + ": " + row.getText(index));
+        }
+        return value;
     }
 }

@@ -7,8 +7,11 @@ import dev.mulberry.node.control.codec.CloseVenueDecoder;
 import dev.mulberry.node.control.codec.CompleteCommandDecoder;
 import dev.mulberry.node.control.codec.CompleteInstallationDecoder;
 import dev.mulberry.node.control.codec.DefineAccountsDecoder;
+import dev.mulberry.node.control.codec.DefineDailyLimitsDecoder;
 import dev.mulberry.node.control.codec.DefineInstrumentRulesDecoder;
 import dev.mulberry.node.control.codec.DefineInstrumentsDecoder;
+import dev.mulberry.node.control.codec.DefineReferencePricesDecoder;
+import dev.mulberry.node.control.codec.DefineRiskRulesDecoder;
 import dev.mulberry.node.control.codec.EnterPhaseDecoder;
 import dev.mulberry.node.control.codec.FoundSiteDecoder;
 import dev.mulberry.node.control.codec.LoadScheduleDecoder;
@@ -168,6 +171,11 @@ final class ReferenceState {
             case DefineAccountsDecoder.TEMPLATE_ID ->
                 unpublishedDefinitions.add(
                         new Definition(change.getId(), current -> current.withAccounts(decodeAccounts(message))));
+            case DefineRiskRulesDecoder.TEMPLATE_ID,
+                    DefineReferencePricesDecoder.TEMPLATE_ID,
+                    DefineDailyLimitsDecoder.TEMPLATE_ID ->
+                unpublishedDefinitions.add(
+                        new Definition(change.getId(), current -> RiskChanges.applyDefinition(message, current)));
             case PublishDefinitionsDecoder.TEMPLATE_ID ->
                 publishDefinitions(
                         message.decode(new PublishDefinitionsDecoder()).lastChangeId());

@@ -6,7 +6,6 @@ import dev.mulberry.engine.event.EventCodec;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.reference.Account;
-import dev.mulberry.node.reference.ScheduleState;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.LogPosition;
@@ -207,11 +206,7 @@ final class TradePageRead {
                         parties.next().accountId(id).accountName(account).firmName(firm));
         TradePageEncoder.TradesEncoder rows = page.tradesCount(fillCount);
         fills.subList(0, fillCount).forEach(fill -> encodeTrade(rows.next(), scope, view, fill));
-        ScheduleState scheduleState = scope.referenceData().getScheduleState();
-        page.timeZone(
-                scheduleState == null
-                        ? "UTC"
-                        : scheduleState.schedule().timeZone().getId());
+        page.timeZone(scope.referenceData().getTimeZone().getId());
         frames.endFrame(page);
         return frames;
     }
@@ -228,6 +223,7 @@ final class TradePageRead {
                                 : TradeStatus.ACCEPTED)
                 .instrumentId(event.getInstrumentId())
                 .symbol(scope.getSymbol(event.getInstrumentId()))
+                .priceType(scope.getPriceType(event.getInstrumentId()))
                 .takerSide(event.getSide())
                 .price(event.get(EventField.PRICE))
                 .quantity(event.get(EventField.QUANTITY))

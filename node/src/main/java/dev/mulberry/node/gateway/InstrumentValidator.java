@@ -13,13 +13,16 @@ final class InstrumentValidator {
 
     private InstrumentValidator() {}
 
-    /** The {@code price} or {@code quantity} of an amend may be {@link Protocol#UNCHANGED}. */
+    /** The {@code price} or {@code quantity} of an amend may be {@link Protocol#UNCHANGED}. Its home then checks the value. */
     static @Nullable Rejection checkTerms(ReferenceData data, int instrumentId, long price, long quantity) {
         if (data.isDelisted(instrumentId)) {
             return DELISTED;
         }
         InstrumentRules.Violation violation =
                 data.getInstrumentRules(instrumentId).findViolation(price, quantity);
+        if (violation == null && data.getRiskRules().violatesRules(instrumentId, price, quantity)) {
+            violation = data.getRiskRules().getRules(instrumentId).findViolation(price, quantity);
+        }
         return violation == null ? null : new Rejection(violation.reason(), violation.detail());
     }
 }

@@ -30,6 +30,7 @@ import dev.mulberry.protocol.QuotaQueryDecoder;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.RequestIdQueryDecoder;
 import dev.mulberry.protocol.RequestStatusQueryDecoder;
+import dev.mulberry.protocol.RiskRules;
 import dev.mulberry.protocol.ShardLeadersEncoder;
 import dev.mulberry.protocol.ShardLeadersQueryDecoder;
 import dev.mulberry.protocol.TradeQueryDecoder;
@@ -42,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates and authorizes queries. It answers from reference data itself, and routes the others to their shards. */
 final class QueryHandler {
-    private static final int INSTRUMENT_PAGE_SIZE = 4096;
+    private static final int INSTRUMENT_PAGE_SIZE = 3000;
     private static final int MAX_BOOK_DEPTH = 1000;
     private static final int ROWS_PER_SHARD_QUERY = 16;
 
@@ -243,6 +244,7 @@ final class QueryHandler {
         }
         if (query.actingVersion() >= InstrumentListDecoder.fillRulesDecoderSinceVersion()) {
             writeFillRules(answer, referenceData, instruments);
+            writeRiskRules(answer, referenceData, instruments);
         }
         output.endFrame(answer);
     }
@@ -273,6 +275,23 @@ final class QueryHandler {
                     referenceData.getInstrumentRules(instrument.id()).minFillQuantity();
             if (minFillQuantity != 0) {
                 rows.next().instrumentId(instrument.id()).minFillQuantity(minFillQuantity);
+            }
+        }
+        rows.resetCountToIndex();
+    }
+
+    private static void writeRiskRules(
+            InstrumentListEncoder answer, ReferenceData referenceData, List<Instrument> instruments) {
+        InstrumentListEncoder.RiskRulesEncoder rows = answer.riskRulesCount(instruments.size());
+        for (Instrument instrument : instruments) {
+            RiskRules rules = referenceData.getRiskRules().getRules(instrument.id());
+            if (!rules.equals(RiskRules.NONE)) {
+                rows.next()
+                        .instrumentId(instrument.id())
+                        .referencePrice(rules.referencePrice())
+                        .priceBandPercent(rules.priceBandPercent())
+                        .maxOrderValue(rules.maxOrderValue())
+                        .priceType(rules.priceType());
             }
         }
         rows.resetCountToIndex();

@@ -1,9 +1,12 @@
 package dev.mulberry.node.reference;
 
+import dev.mulberry.engine.allowance.DailyLimit;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.InstrumentRules;
+import dev.mulberry.protocol.RiskRules;
 import dev.mulberry.protocol.TradingPhase;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -47,6 +50,8 @@ public final class ReferenceData {
     private BitSet haltedInstruments = new BitSet();
     private BitSet delistedInstruments = new BitSet();
     private InstrumentRules[] instrumentRules = {};
+    private RiskRulesTable riskRules = RiskRulesTable.EMPTY;
+    private SortedMap<Integer, DailyLimit> dailyLimitsByFirmId = Collections.emptySortedMap();
     private BitSet disabledAccounts = new BitSet();
     private SortedMap<String, String> settings = Collections.emptySortedMap();
     private List<SiteState> sites;
@@ -72,6 +77,8 @@ public final class ReferenceData {
         haltedInstruments = original.haltedInstruments;
         delistedInstruments = original.delistedInstruments;
         instrumentRules = original.instrumentRules;
+        riskRules = original.riskRules;
+        dailyLimitsByFirmId = original.dailyLimitsByFirmId;
         disabledAccounts = original.disabledAccounts;
         settings = original.settings;
         sites = original.sites;
@@ -184,6 +191,26 @@ public final class ReferenceData {
         return instrumentId >= 0 && instrumentId < instrumentRules.length
                 ? instrumentRules[instrumentId]
                 : InstrumentRules.NONE;
+    }
+
+    public RiskRulesTable getRiskRules() {
+        return riskRules;
+    }
+
+    public DailyLimit getDailyLimit(int firmId) {
+        return dailyLimitsByFirmId.getOrDefault(firmId, DailyLimit.NONE);
+    }
+
+    /** Returns the limits, by firm id, of the firms that have ever had one. */
+    public SortedMap<Integer, DailyLimit> getDailyLimits() {
+        return dailyLimitsByFirmId;
+    }
+
+    /** Returns the schedule's zone, or UTC without a schedule. */
+    public ZoneId getTimeZone() {
+        return scheduleState == null
+                ? ZoneId.of("UTC")
+                : scheduleState.schedule().timeZone();
     }
 
     public boolean isDisabled(int accountId) {
@@ -302,6 +329,22 @@ public final class ReferenceData {
                 (instrumentId, rules) -> newRules[instrumentId] = distinctRules.computeIfAbsent(rules, _ -> rules));
         ReferenceData copy = new ReferenceData(this);
         copy.instrumentRules = newRules;
+        return copy;
+    }
+
+    public ReferenceData withRiskRules(Map<Integer, RiskRules> rulesByInstrumentId) {
+        ReferenceData copy = new ReferenceData(this);
+        copy.riskRules = riskRules.withRules(rulesByInstrumentId);
+        return copy;
+    }
+
+    /** Sets each firm's daily value limit, or removes it for 0. */
+    public ReferenceData withMaxDailyValues(Map<Integer, Long> maxValuesByFirmId) {
+        SortedMap<Integer, DailyLimit> newLimits = new TreeMap<>(dailyLimitsByFirmId);
+        maxValuesByFirmId.forEach((firmId, maxValue) ->
+                newLimits.put(firmId, getDailyLimit(firmId).withMaxValue(maxValue)));
+        ReferenceData copy = new ReferenceData(this);
+        copy.dailyLimitsByFirmId = Collections.unmodifiableSortedMap(newLimits);
         return copy;
     }
 

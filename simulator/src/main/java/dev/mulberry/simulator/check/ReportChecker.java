@@ -225,7 +225,8 @@ public final class ReportChecker {
                 describeParty(buyer.accountId()),
                 buyer.requestId(),
                 describeParty(seller.accountId()),
-                seller.requestId());
+                seller.requestId(),
+                trade.priceType());
         require(
                 trade.equals(expected) && trade.instrument().id() == event.getInstrumentId(),
                 "%s differs from %s",

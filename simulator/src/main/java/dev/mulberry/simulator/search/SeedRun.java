@@ -269,7 +269,7 @@ public record SeedRun(
             simulation.awaitResult(simulation
                     .getOperator("a")
                     .runCommand(
-                            "instruments.define-fills",
+                            "instruments.define-all",
                             instrument.symbol(),
                             "",
                             "",

@@ -19,6 +19,7 @@ import dev.mulberry.node.reference.SecretHash;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.PostingState;
+import dev.mulberry.protocol.PriceType;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.RequestKind;
@@ -335,7 +336,8 @@ class ReportCheckerTest {
                 buyer,
                 ORDER_ID,
                 seller,
-                POSTING_ID);
+                POSTING_ID,
+                PriceType.UNIT);
     }
 
     private static OpenRequest createRequest(RequestKind kind, Party owner, Side side, long remainingQuantity) {

@@ -26,7 +26,7 @@ class MinFillScenarioTest extends Scenario {
     @BeforeEach
     void startWithAnOffer() {
         startCluster();
-        runCommand("a", "instruments.define-fills", getInstrument().symbol(), "", "", "", Integer.toString(MIN_FILL));
+        runCommand("a", "instruments.define-all", getInstrument().symbol(), "", "", "", Integer.toString(MIN_FILL));
         setPolicy("park_percent", "33");
         dealer = connectDealer("a");
         offer = postOffer(dealer, 900);

@@ -30,12 +30,12 @@ class RulesUpgradeScenarioTest extends Scenario {
         Fault oldRelease = startUpgradeExceptOn("c4");
         String[] row = {"BOND2", "", "", "", "10"};
         assertThatThrownBy(() -> simulation.awaitResult(
-                        simulation.getOperator("a").sendCommand("instruments.define-fills", List.of(List.of(row)))))
+                        simulation.getOperator("a").sendCommand("instruments.define-all", List.of(List.of(row)))))
                 .hasMessageContaining("min_fill_quantity of BOND2 needs rules version 6");
         oldRelease.heal();
         runForMillis(2_500);
 
-        assertThat(runCommand("a", "instruments.define-fills", row)).contains("set the rules of 1");
+        assertThat(runCommand("a", "instruments.define-all", row)).contains("set the rules of 1");
     }
 
     @Test

@@ -1,0 +1,26 @@
+package dev.mulberry.engine.allowance;
+
+/**
+ * A firm's limit on the value of a day's fills.
+ *
+ * @param maxValue the limit, or the last one if it is not {@code active}
+ * @param reductionTotal the sum of all reductions of the limit. It tells how far a site that missed some of them may be over its share
+ */
+public record DailyLimit(long maxValue, long reductionTotal, boolean active) {
+    public static final DailyLimit NONE = new DailyLimit(0, 0, false);
+
+    /** Leaves room to add the reductions to any balance. */
+    public static final long MAX_REDUCTION_TOTAL = Long.MAX_VALUE / 4;
+
+    /** Returns the limit after the operator has set it to {@code newMaxValue}, or removed it with 0. */
+    public DailyLimit withMaxValue(long newMaxValue) {
+        return newMaxValue == 0
+                ? new DailyLimit(maxValue, reductionTotal, false)
+                : new DailyLimit(newMaxValue, reductionTotal + Math.max(0, maxValue - newMaxValue), true);
+    }
+
+    /** Returns 0 for no limit. */
+    public long getActiveMaxValue() {
+        return active ? maxValue : 0;
+    }
+}
