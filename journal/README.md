@@ -75,6 +75,7 @@ describes its own time. The [manual](../README.md#documentation) describes today
 | [When does a loop send and propose?](decisions/pacing.md) | At paced intervals, in a pipeline of stages | Yes, with [other intervals](decisions/loop-scheduling.md) |
 | [How are the threads of a node scheduled?](decisions/loop-scheduling.md) | No loop spins, followers use the loops' idle time, and intervals follow the round trip | Yes |
 | [What does a shard loop do first?](decisions/apply-scheduling.md) | Raft, then the entries that clients await | Yes |
+| [When are checkpoints taken?](decisions/checkpoint-schedule.md) | Evenly spaced over the log | Yes |
 | [When do followers apply?](decisions/deferred-apply.md) | In rounds | No: [on the apply thread](decisions/loop-scheduling.md) |
 | [Who owns the sockets?](decisions/peer-transport.md) | The loops, with TLS in per-thread buffers | Yes |
 | [Who protects a TLS record?](decisions/tls-records.md) | OpenSSL, with a key that is expanded for each record, after BoringSSL's handshake | Yes |

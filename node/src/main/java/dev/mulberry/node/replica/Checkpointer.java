@@ -18,15 +18,15 @@ import org.jspecify.annotations.Nullable;
  * Takes the checkpoints of one loop's replicas, so that the write-ahead log can reuse its segments.
  *
  * <p>A checkpoint writes the group's Raft state and unapplied entries again, syncs the history, and writes a snapshot,
- * in that order. Only then are the group's earlier records released. All groups fall due at the same moment, because
- * they share the log; they are taken one at a time and spaced out, so that their syncs do not delay commits.
+ * in that order. Only then are the group's earlier records released. Checkpoints are taken one at a time, on a
+ * {@link CheckpointSchedule} unless they are urgent.
  */
 final class Checkpointer {
     private static final long MAX_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private static final long ARCHIVING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-    /** A round of checkpoints is spread over this fraction of the log. */
+    /** A round of urgent checkpoints is spread over this fraction of the log. */
     private static final int ROUND_DIVISOR = 4;
 
     /** A checkpoint whose records, which end at {@code endPosition}, are not yet durable. */
@@ -36,6 +36,7 @@ final class Checkpointer {
     private final WriteAheadLog log;
     private final WalAppender appender;
     private final List<Replica> replicas;
+    private final CheckpointSchedule schedule;
     private final long spacingBytes;
     private final SequencedSet<Replica> requested = new LinkedHashSet<>();
     private final Map<Replica, Long> nextArchivingNanosByReplica = new HashMap<>();
@@ -50,6 +51,7 @@ final class Checkpointer {
         this.log = log;
         this.appender = appender;
         this.replicas = replicas;
+        this.schedule = new CheckpointSchedule(node.getSettings().logBytes(), log.getSegmentCount());
         this.spacingBytes = node.getSettings().logBytes() / ROUND_DIVISOR / Topology.MAX_SHARD_COUNT;
     }
 
@@ -88,10 +90,27 @@ final class Checkpointer {
         nextStartNanos = nowNanos + MAX_SPACING_NANOS;
         nextStartPosition = appender.getAppendedPosition() + spacingBytes;
         return replicas.stream()
-                .filter(this::isCheckpointDue)
-                .max(Comparator.comparingInt(replica -> log.getPinnedSegmentCount(replica.getGroup())))
+                .filter(this::isCheckpointUrgent)
+                .max(Comparator.comparingInt(this::getPinnedSegmentCount))
+                .or(this::selectScheduledReplica)
                 .or(() -> findReplicaToArchive(nowNanos))
                 .orElse(null);
+    }
+
+    /** A checkpoint releases the entries that follow an unreadable snapshot, which are needed if the next start can read it. */
+    private Optional<Replica> selectScheduledReplica() {
+        List<Replica> candidates = replicas.stream()
+                .filter(replica -> !replica.hasUnreadableSnapshot() && getPinnedSegmentCount(replica) > 0)
+                .toList();
+        int[] pinnedSegmentCounts =
+                candidates.stream().mapToInt(this::getPinnedSegmentCount).toArray();
+        return schedule.tryStartCheckpoint(log.getWrittenBytes(), pinnedSegmentCounts)
+                ? candidates.stream().max(Comparator.comparingInt(this::getPinnedSegmentCount))
+                : Optional.empty();
+    }
+
+    private int getPinnedSegmentCount(Replica replica) {
+        return log.getPinnedSegmentCount(replica.getGroup());
     }
 
     /** Retention runs after a checkpoint. On a nearly full disk the log takes no orders, and would never make one due. */
@@ -110,11 +129,11 @@ final class Checkpointer {
         return nextArchivingNanosByReplica.getOrDefault(replica, Long.MIN_VALUE);
     }
 
-    /** A checkpoint releases the entries that follow an unreadable snapshot, which are needed if the next start can read it. */
-    private boolean isCheckpointDue(Replica replica) {
+    /** The checkpoint that replaces an unreadable snapshot waits until the log would have to grow. */
+    private boolean isCheckpointUrgent(Replica replica) {
         return replica.hasUnreadableSnapshot()
-                ? log.isCheckpointOverdue(replica.getGroup())
-                : log.isCheckpointDue(replica.getGroup()) || replica.needsCheckpoint();
+                ? getPinnedSegmentCount(replica) >= log.getSegmentCount()
+                : log.isCheckpointOverdue(replica.getGroup()) || replica.needsCheckpoint();
     }
 
     private PendingCheckpoint startCheckpoint(Replica replica) {

@@ -31,6 +31,7 @@ public final class DsyncFile implements Closeable {
     private static final int F_SETFL = 4;
     private static final int F_OFD_SETLK = 37;
     private static final short F_WRLCK = 1;
+    private static final int POSIX_FADV_DONTNEED = 4;
     private static final int FLOCK_BYTES = 32;
 
     private final Path path;
@@ -48,6 +49,9 @@ public final class DsyncFile implements Closeable {
             lockFile();
         }
         isDirect = mayUseDirectIo && enableDirectIo();
+        if (isDirect) {
+            dropCachedPages();
+        }
     }
 
     /** Blocks until no {@code DsyncFile} of any process, live or dead, can write to {@code path}. */
@@ -87,6 +91,15 @@ public final class DsyncFile implements Closeable {
             close();
             throw e;
         }
+    }
+
+    /**
+     * A direct write over pages that replay has cached cannot start at once, so the ring hands it to a worker thread, which waits for
+     * a CPU; see journal/decisions/checkpoint-schedule.md. The call is only advice, so its result is ignored.
+     */
+    private void dropCachedPages() throws IOException {
+        var _ = new LibcFunction("posix_fadvise", "dropping the cached pages of " + path)
+                .callLong(descriptor, 0, 0, POSIX_FADV_DONTNEED, 0, 0);
     }
 
     private boolean enableDirectIo() {

@@ -6,6 +6,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
@@ -33,6 +34,7 @@ public final class WriteAheadLog implements Closeable {
 
     private final List<WalAppender> appenders = new CopyOnWriteArrayList<>();
     private final SegmentPins pins = new SegmentPins();
+    private final AtomicLong writtenBytes = new AtomicLong();
     private final int segmentCount;
     private final int segmentBytes;
     private boolean wasDamaged;
@@ -176,9 +178,14 @@ public final class WriteAheadLog implements Closeable {
         return pins.getPinnedSegmentCount(group);
     }
 
-    /** Returns whether {@code group} pins half of the log, which leaves it the other half to finish a checkpoint. */
-    public boolean isCheckpointDue(int group) {
-        return getPinnedSegmentCount(group) >= segmentCount / 2;
+    /** Returns how many segments the log has unless a late checkpoint makes it grow. */
+    public int getSegmentCount() {
+        return segmentCount;
+    }
+
+    /** Returns the size on disk of all batches that have become durable since the log was opened. Thread-safe. */
+    public long getWrittenBytes() {
+        return writtenBytes.get();
     }
 
     /** Returns whether {@code group} pins three quarters of the log, so that its checkpoint can be deferred no longer. */
@@ -308,6 +315,7 @@ public final class WriteAheadLog implements Closeable {
     }
 
     private void publishDurablePositions() {
+        writtenBytes.setRelease(writtenBytes.getPlain() + getBatchBytes());
         syncListener.accept(batchNumber);
         for (int i = 0; i < appenders.size(); i++) {
             appenders.get(i).publishDurablePosition();

@@ -64,13 +64,13 @@ class WriteAheadLogTest {
             run.commitRecords(0, 1);
             run.log.release(0, run.appender.getAppendedPosition());
         }
-        assertThat(run.log.isCheckpointDue(7)).isTrue();
-        assertThat(run.log.isCheckpointDue(0)).isFalse();
+        assertThat(run.log.isCheckpointOverdue(7)).isTrue();
+        assertThat(run.log.isCheckpointOverdue(0)).isFalse();
         assertThat(new LogFixture(disk.copy()).replayedSerials).isEqualTo(listSerials(0, run.nextSerial));
 
         run.log.release(7, latePosition);
 
-        assertThat(run.log.isCheckpointDue(7)).isFalse();
+        assertThat(run.log.isCheckpointOverdue(7)).isFalse();
         assertThat(run.appender.getFreeBytes()).isPositive();
     }
 
