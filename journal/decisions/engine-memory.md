@@ -34,3 +34,18 @@ times its limit, and an import cannot be refused.
   larger heap ends it. Compacting a table would be the better answer.
 - The request table evicted only when it took a request, so a burst on each shard in turn left 2 GB behind. An idle shard now evicts
   on a timer.
+
+## Cancelled postings, and a setting of its own
+
+A cancelled posting keeps its row until every site has answered. While one was cut off, a healthy site with a book of 60% of its limit refused
+postings once 58% of them had been replaced.
+
+| Option | Verdict |
+|---|---|
+| Double the default limit | No. It moves the refusal to another size of the book |
+| Count cancelled postings as pending rows | Yes, but it is not enough: a dealer's own rows triple, so four dealers with 250,000 postings each were still at their limits |
+| Also omit an account's own cancelled postings and cancels, without a bound | No. One dealer who posts and cancels without end would take the pending rows of all |
+| **Omit them up to two thirds of the account's rows** | **Yes.** That is one replacement of its book. `MemoryGuardTest` has both cases |
+
+The limit followed from `heap_mib`, although the rows had moved to native memory. Ten million postings thus needed a Java heap of 12 GB that they did not use.
+`engine_mib` now sets it. Its default is two fifths of the heap, which gives every existing cluster file the limit that it had.

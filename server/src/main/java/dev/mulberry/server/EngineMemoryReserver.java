@@ -10,8 +10,11 @@ import org.slf4j.LoggerFactory;
 final class EngineMemoryReserver {
     private static final Logger LOGGER = LoggerFactory.getLogger(EngineMemoryReserver.class);
 
-    /** With the default heap, the margin covers the growth of about a second at the peak rate of postings. */
-    private static final int HEAP_TO_MARGIN_RATIO = 40;
+    /** With the default size, the margin covers the growth of about a second at the peak rate of postings. */
+    private static final int MARGIN_DIVISOR = 16;
+
+    /** Few nodes reach the limits of both rows and retained requests. */
+    private static final int INITIAL_DIVISOR = 2;
 
     private final NodeResources resources;
 
@@ -21,15 +24,15 @@ final class EngineMemoryReserver {
 
     /** Must precede the first engine. */
     void reserveInitialMemory() {
-        if (resources.getEngineMebibytes() > 0) {
-            long hugePageBytes = reserveBytes((long) resources.getEngineMebibytes() << 20);
+        if (resources.coreCount() > 1) {
+            long hugePageBytes = reserveBytes(((long) resources.engineMebibytes() << 20) / INITIAL_DIVISOR);
             LOGGER.info("{} MiB of engine memory are on huge pages", hugePageBytes >> 20);
         }
     }
 
     /** Reserves more if little is left. Called several times a second, and never on a loop. */
     void replenishMargin() {
-        long marginBytes = (long) (resources.heapMebibytes() / HEAP_TO_MARGIN_RATIO) << 20;
+        long marginBytes = (long) (resources.engineMebibytes() / MARGIN_DIVISOR) << 20;
         if (resources.coreCount() > 1 && NativeHeap.getUnusedBytes() < marginBytes) {
             reserveBytes(marginBytes);
         }

@@ -12,6 +12,7 @@ import dev.mulberry.engine.state.PageGeometry;
 import dev.mulberry.engine.state.RecentTable;
 import dev.mulberry.engine.state.RequestRows;
 import dev.mulberry.engine.state.RowLayout;
+import dev.mulberry.engine.state.RowMeter;
 import dev.mulberry.engine.state.RowQueue;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.SumTreeWriter;
@@ -92,6 +93,7 @@ public final class Postings extends RequestRows {
     static final PageGeometry GEOMETRY = PageGeometry.ofWidth(LAYOUT.getWidth());
     private static final int LINE_COUNT = Math.ceilDiv(LAYOUT.getWidth(), Table.LONGS_PER_CACHE_LINE);
 
+    private final RowMeter meter;
     private final Books books;
     private final SumTrees trees;
     private final SumTreeWriter treeWriter;
@@ -121,6 +123,8 @@ public final class Postings extends RequestRows {
                 CLOSED_POSTINGS_PER_BUCKET);
         store.addScalar("postings.minimumCount", () -> minimumCount, value -> minimumCount = value);
         reviewQueue = new RowQueue(store, "postings.reviewQueue", 1);
+        meter = store.getRowMeter();
+        meter.setRestoreListener(this::countCancelledPostings);
     }
 
     /** Returns the trees, by book. Keys are (rank, priority timestamp); a threshold is the smallest valid fill. */
@@ -295,6 +299,9 @@ public final class Postings extends RequestRows {
             books.addMinimumCount(getBook(posting), -1);
             minimumCount--;
         }
+        if (hasAnyFlag(posting, FLAG_CANCELLED)) {
+            meter.addCancelledPostings(getAccountId(posting), -1);
+        }
         treeWriter.remove(posting);
         accountLists.remove(getAccountId(posting), posting);
         deleteRow(posting);
@@ -337,6 +344,9 @@ public final class Postings extends RequestRows {
     }
 
     void setFlag(int posting, int flag, boolean value) {
+        if ((flag & FLAG_CANCELLED) != 0 && value != hasAnyFlag(posting, FLAG_CANCELLED)) {
+            meter.addCancelledPostings(getAccountId(posting), value ? 1 : -1);
+        }
         table.setBits(posting, FLAGS, flag, value);
     }
 
@@ -352,6 +362,14 @@ public final class Postings extends RequestRows {
     void rematchIfMinimums(int posting) {
         if (minimumCount > 0 && books.hasMinimums(getBook(posting))) {
             books.markRematchable(getBook(posting));
+        }
+    }
+
+    private void countCancelledPostings() {
+        for (int posting = 1; posting <= getLastRow(); posting++) {
+            if (isLive(posting) && hasAnyFlag(posting, FLAG_CANCELLED)) {
+                meter.addCancelledPostings(getAccountId(posting), 1);
+            }
         }
     }
 

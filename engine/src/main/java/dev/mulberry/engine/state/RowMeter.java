@@ -17,8 +17,12 @@ public final class RowMeter {
 
     private final List<MeteredPool> pools = new ArrayList<>();
     private final AccountCounts rowCounts = new AccountCounts();
+    private final AccountCounts cancelledCounts = new AccountCounts();
     private final AccountCounts peakRowCounts = new AccountCounts();
     private final AccountCounts requestCounts = new AccountCounts();
+
+    private Runnable restoreListener = () -> {};
+    private int cancelledPostingCount;
 
     RowMeter() {}
 
@@ -32,12 +36,32 @@ public final class RowMeter {
         peakRowCounts.addCount(accountId, Math.max(0, rowCount - peakRowCounts.getCount(accountId)));
     }
 
+    /** Counts postings that keep their rows until a pending cancel is final. */
+    public void addCancelledPostings(int accountId, int delta) {
+        cancelledCounts.addCount(accountId, delta);
+        cancelledPostingCount += delta;
+    }
+
+    /** Sets what calls {@link #addCancelledPostings} for the rows that a snapshot has restored. */
+    public void setRestoreListener(Runnable listener) {
+        restoreListener = listener;
+    }
+
+    public int getCancelledPostingCount() {
+        return cancelledPostingCount;
+    }
+
+    public int getAccountCancelledPostingCount(int accountId) {
+        return cancelledCounts.getCount(accountId);
+    }
+
     public void addRequests(int accountId, int delta) {
         requestCounts.addCount(accountId, delta);
     }
 
     /** Counts the rows that a snapshot has restored. */
     public void countRestoredRows() {
+        restoreListener.run();
         for (MeteredPool metered : pools) {
             for (int row = 1; row <= metered.pool().getLastRow(); row++) {
                 if (metered.pool().isLive(row)) {

@@ -10,19 +10,20 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides a part of the heap among the accounts and the engines of one node. Heaps may differ between replicas, so a leader
+ * Divides the engine memory among the accounts and the engines of one node. Its size may differ between replicas, so a leader
  * asks before it proposes a request, and the engines never do. Thread-safe. See journal/decisions/engine-memory.md.
  *
  * <p>A posting, a waiting order of any site and a pending request each take a row. An account may add a row while it holds
  * fewer than the node has left. One account thus gets half of the limit, and there is always room for a smaller one. Cancels
- * can exceed that half, so the pending requests of other accounts count only beyond {@link #UNCOUNTED_PENDING_FACTOR}.
+ * can exceed that half, so the pending rows of other accounts count only beyond {@link #UNCOUNTED_PENDING_FACTOR}. A cancelled posting is
+ * a pending row too: it stays while a site is cut off, and must not keep its dealer from posting the replacement.
  */
 public final class EngineMemoryBudget {
-    /** A row takes up to 336 bytes. Three sites that are cut off from each other can each reach the limit. */
-    private static final int HEAP_BYTES_PER_ROW = 1600;
+    /** A row takes up to 336 bytes. Rows and retained requests each get half of the memory. */
+    private static final int BYTES_PER_ROW = 640;
 
     /** A retained request takes 32 bytes. */
-    private static final int HEAP_BYTES_PER_REQUEST = 160;
+    private static final int BYTES_PER_REQUEST = 64;
 
     private static final int GUARANTEED_ROWS_PER_ACCOUNT = 16;
 
@@ -33,10 +34,13 @@ public final class EngineMemoryBudget {
     private static final int PENDING_ROWS_PER_TARGET = 3;
 
     /**
-     * Pending requests beyond this multiple of the limit count against every request. A check with an {@code extraRowCount} of at
+     * Pending rows beyond this multiple of the limit count against every request. A check with an {@code extraRowCount} of at
      * most the limit admits none beyond it.
      */
-    private static final int UNCOUNTED_PENDING_FACTOR = PENDING_ROWS_PER_TARGET + 1;
+    private static final int UNCOUNTED_PENDING_FACTOR = PENDING_ROWS_PER_TARGET + 2;
+
+    /** A replaced posting has the row of its replacement, its own and that of its cancel. */
+    private static final int ROWS_PER_REPLACED_POSTING = 3;
 
     /** A table is small below this fraction of its shard's even share of the limit. */
     private static final int SMALL_TABLE_DIVISOR = 4;
@@ -69,6 +73,7 @@ public final class EngineMemoryBudget {
     private volatile long nextRefreshNanos;
     private volatile long liveRowCount;
     private volatile long pendingRowCount;
+    private volatile long cancelledPostingCount;
     private volatile long allocatedRowCount;
     private volatile long retainedRequestCount;
 
@@ -78,10 +83,10 @@ public final class EngineMemoryBudget {
     /** The retained requests of those accounts beyond their allowances. */
     private volatile long excessRequestCount;
 
-    public EngineMemoryBudget(long heapBytes, int shardCount) {
+    public EngineMemoryBudget(long memoryBytes, int shardCount) {
         enginesByShard = new AtomicReferenceArray<>(shardCount);
-        rowLimit = heapBytes / HEAP_BYTES_PER_ROW;
-        requestLimit = heapBytes / HEAP_BYTES_PER_REQUEST;
+        rowLimit = memoryBytes / BYTES_PER_ROW;
+        requestLimit = memoryBytes / BYTES_PER_REQUEST;
         smallTableRowCount = rowLimit / shardCount / SMALL_TABLE_DIVISOR;
     }
 
@@ -98,6 +103,7 @@ public final class EngineMemoryBudget {
                 + Math.clamp(rowLimit * REFRESH_NANOS_PER_ROW, MIN_REFRESH_INTERVAL_NANOS, MAX_REFRESH_INTERVAL_NANOS);
         long liveRows = 0;
         long pendingRows = 0;
+        long cancelledPostings = 0;
         long allocatedRows = 0;
         long requests = 0;
         for (int shardId = 0; shardId < enginesByShard.length(); shardId++) {
@@ -105,12 +111,14 @@ public final class EngineMemoryBudget {
             if (engine != null) {
                 liveRows += engine.meter().getLiveRowCount();
                 pendingRows += engine.pendingRowCount().getAsInt();
+                cancelledPostings += engine.meter().getCancelledPostingCount();
                 allocatedRows += engine.meter().getAllocatedRowCount();
                 requests += engine.retainedRequestCount().getAsInt();
             }
         }
         liveRowCount = liveRows;
         pendingRowCount = pendingRows;
+        cancelledPostingCount = cancelledPostings;
         allocatedRowCount = allocatedRows;
         if (requests < requestLimit) {
             allowedCountsByAccountId.clear();
@@ -138,7 +146,7 @@ public final class EngineMemoryBudget {
         long maxUncountedRowCount = extraRowCount > 0
                 ? PENDING_ROWS_PER_TARGET * Math.clamp(liveRowCount - pendingRowCount, 0, rowLimit)
                 : UNCOUNTED_PENDING_FACTOR * rowLimit;
-        long uncountedRowCount = Math.min(pendingRowCount, maxUncountedRowCount);
+        long uncountedRowCount = Math.min(pendingRowCount + cancelledPostingCount, maxUncountedRowCount);
         long raisedLimit = rowLimit + extraRowCount;
         boolean tableHasRoom = table.getFreeCount() > 0
                 || isSmall(table)
@@ -146,7 +154,7 @@ public final class EngineMemoryBudget {
         if (tableHasRoom && liveRowCount < raisedLimit - liveRowCount) {
             return Verdict.ADMITTED;
         }
-        long accountRowCount = sumAccountCounts(accountId, RowMeter::getAccountRowCount);
+        long accountRowCount = countAccountRows(accountId);
         if (accountRowCount < GUARANTEED_ROWS_PER_ACCOUNT) {
             return Verdict.ADMITTED;
         }
@@ -179,6 +187,14 @@ public final class EngineMemoryBudget {
         } else {
             allowedCountsByAccountId.merge(accountId, requestCount, Math::min);
         }
+    }
+
+    /** Omits the cancelled postings and their cancels, as far as an account needs that to replace all of its postings once. */
+    private long countAccountRows(int accountId) {
+        long rowCount = sumAccountCounts(accountId, RowMeter::getAccountRowCount);
+        long cancelledCount = sumAccountCounts(accountId, RowMeter::getAccountCancelledPostingCount);
+        return Math.max(
+                rowCount - (ROWS_PER_REPLACED_POSTING - 1) * cancelledCount, rowCount / ROWS_PER_REPLACED_POSTING);
     }
 
     private long computeFreeRequestCount() {

@@ -58,7 +58,7 @@ public final class NodeContext {
         this.topology = topology;
         this.settings = settings;
         this.clockGuard = clockGuard;
-        this.engineMemory = new EngineMemoryBudget(settings.heapBytes(), topology.getShardCount());
+        this.engineMemory = new EngineMemoryBudget(settings.engineBytes(), topology.getShardCount());
     }
 
     public int getNodeId() {

@@ -16,6 +16,7 @@ import java.time.Duration;
  *     stall after a power loss or a cut by 190 ms. It is off because a stalled virtual CPU then causes elections; turn it
  *     on for dedicated machines. See journal/decisions/failure-detection.md
  * @param heapBytes the size of the Java heap, from which the limits on clients' memory follow
+ * @param engineBytes the native memory of the engines, from which the limits on rows and retained requests follow
  * @param compressHistory whether history blocks are also compressed. That saves 40% of their disk space. It is off because
  *     it triples the CPU time of writing them; turn it on where disk is scarcer than cores. See journal/decisions/history-files.md
  */
@@ -27,8 +28,31 @@ public record NodeSettings(
         Duration historyRetention,
         boolean fastFailureDetection,
         long heapBytes,
+        long engineBytes,
         boolean compressHistory) {
     public static final long DEFAULT_HEAP_BYTES = 2560L << 20;
+
+    /** Takes the engine memory that goes with {@code heapBytes}. */
+    public NodeSettings(
+            int shardLoopCount,
+            int gatewayLoopCount,
+            long logBytes,
+            int bufferScale,
+            Duration historyRetention,
+            boolean fastFailureDetection,
+            long heapBytes,
+            boolean compressHistory) {
+        this(
+                shardLoopCount,
+                gatewayLoopCount,
+                logBytes,
+                bufferScale,
+                historyRetention,
+                fastFailureDetection,
+                heapBytes,
+                computeDefaultEngineSize(heapBytes),
+                compressHistory);
+    }
 
     public NodeSettings(
             int shardLoopCount,
@@ -50,6 +74,11 @@ public record NodeSettings(
 
     public NodeSettings(int shardLoopCount, int gatewayLoopCount, long logBytes, int bufferScale) {
         this(shardLoopCount, gatewayLoopCount, logBytes, bufferScale, Duration.ZERO, false);
+    }
+
+    /** Returns the default engine memory for a heap of {@code heapSize}, in the same unit. */
+    public static long computeDefaultEngineSize(long heapSize) {
+        return Math.ceilDiv(2 * heapSize, 5);
     }
 
     public EngineSettings createEngineSettings(int site, int siteCount) {

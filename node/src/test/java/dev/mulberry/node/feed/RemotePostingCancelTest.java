@@ -19,12 +19,12 @@ import org.junit.jupiter.api.Test;
 /** A cut-off site cancels postings whose home is another site. A small dealer then cancels an unknown target there. */
 class RemotePostingCancelTest implements EngineListener {
     /** A thousandth of the default heap. */
-    private static final long HEAP_BYTES = (2560L << 20) / 1000;
+    private static final long MEMORY_BYTES = (1024L << 20) / 1000;
 
     private static final int SMALL_DEALER_ID = 100;
     private static final int LARGE_DEALER_COUNT = 16;
 
-    private final EngineMemoryBudget budget = new EngineMemoryBudget(HEAP_BYTES, /* shardCount= */ 1);
+    private final EngineMemoryBudget budget = new EngineMemoryBudget(MEMORY_BYTES, /* shardCount= */ 1);
     private final ShardEngine homeEngine = new ShardEngine(EngineSettings.createDefault(0, 3), this);
     private final ShardEngine cutOffEngine =
             new ShardEngine(EngineSettings.createDefault(1, 3), new EngineListener() {});

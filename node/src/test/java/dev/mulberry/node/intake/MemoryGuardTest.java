@@ -24,8 +24,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MemoryGuardTest {
-    /** A thousandth of the default heap. */
-    private static final long HEAP_BYTES = (2560L << 20) / 1000;
+    /** A thousandth of the default engine_mib. */
+    private static final long MEMORY_BYTES = (1024L << 20) / 1000;
 
     private static final int ROW_LIMIT = 1677;
     private static final int ACCOUNT_LIMIT = 839;
@@ -34,7 +34,7 @@ class MemoryGuardTest {
     private static final long REFRESH_NANOS = 20_000_000;
     private static final EngineListener NO_LISTENER = new EngineListener() {};
 
-    private final EngineMemoryBudget budget = new EngineMemoryBudget(HEAP_BYTES, SHARD_COUNT);
+    private final EngineMemoryBudget budget = new EngineMemoryBudget(MEMORY_BYTES, SHARD_COUNT);
     private final MemoryGuard guard = new MemoryGuard(budget);
     private final ShardEngine[] engines = new ShardEngine[SHARD_COUNT];
     private final CommandWriter commands = new CommandWriter();
@@ -57,7 +57,7 @@ class MemoryGuardTest {
 
     @ParameterizedTest
     @ValueSource(ints = {2, 4, 40})
-    void thousandthOfTheDefaultHeapHoldsAThousandPostings(int dealerCount) {
+    void thousandthOfTheDefaultMemoryHoldsAThousandPostings(int dealerCount) {
         createEngines(3);
 
         assertThat(countAdmitted(index -> index % SHARD_COUNT, index -> writePost(index % dealerCount)))
@@ -69,11 +69,7 @@ class MemoryGuardTest {
         createEngines(1);
         assertThat(countAdmitted(_ -> 0, _ -> writeOrder(TimeInForce.DAY))).isEqualTo(ACCOUNT_LIMIT);
 
-        ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
-        engines[0].captureSnapshot().writeTo(snapshot);
-        engines[0] = ShardEngine.readSnapshot(
-                engines[0].getSettings(), NO_LISTENER, new ByteArrayInputStream(snapshot.toByteArray()));
-        budget.setEngine(0, engines[0].getMemory());
+        restoreFirstEngine();
 
         assertThat(submitCommand(0, writeOrder(TimeInForce.DAY))).isEqualTo(Verdict.ACCOUNT_AT_LIMIT);
         assertThat(submitCommand(0, writeCancel(1))).isEqualTo(Verdict.ADMITTED);
@@ -218,9 +214,35 @@ class MemoryGuardTest {
         submitCommand(0, commands.writeMassCancel(1, ++requestId, 0));
         IntStream.range(0, 100).forEach(_ -> submitCommand(0, commands.writeMassCancel(3, ++requestId, 0)));
         assertThat(engines[0].getPendingRequestCount()).isGreaterThanOrEqualTo(ACCOUNT_LIMIT);
+        assertThat(countAdmitted(_ -> 0, _ -> writePost(2))).isBetween(ACCOUNT_LIMIT - 2, ACCOUNT_LIMIT);
+    }
 
-        assertThat(countAdmitted(_ -> 0, _ -> writePost(2))).isBetween(ACCOUNT_LIMIT / 2 - 2, ACCOUNT_LIMIT / 2);
-        assertThat(submitCommand(0, writePost(1))).isEqualTo(Verdict.ACCOUNT_AT_LIMIT);
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4, 40})
+    void dealersReplaceAThousandPostingsWhileNoCancelBecomesFinal(int dealerCount) throws IOException {
+        createEngines(3);
+        IntStream.range(0, 1000).forEach(index -> submitCommand(0, writePost(index % dealerCount)));
+
+        for (int index = 0; index < 1000; index++) {
+            submitCommand(0, commands.writeCancel(index % dealerCount, ++requestId, 0, index + 1));
+            assertThat(submitCommand(0, writePost(index % dealerCount)))
+                    .as("replacement %d", index)
+                    .isEqualTo(Verdict.ADMITTED);
+        }
+
+        assertThat(engines[0].getPostingCount()).isEqualTo(2000);
+        restoreFirstEngine();
+        assertThat(engines[0].getMemory().meter().getCancelledPostingCount()).isEqualTo(1000);
+    }
+
+    @Test
+    void endlessReplacementsOfOneDealerAreBoundedAndLeaveRoomForAnother() {
+        createEngines(3);
+
+        countAdmitted(_ -> 0, index -> index % 2 == 0 ? writePost(1) : writeCancel(requestId));
+
+        assertThat(budget.getLiveRowCount()).isBetween((long) ROW_LIMIT, 3L * ACCOUNT_LIMIT + 2);
+        assertThat(countAdmitted(_ -> 0, _ -> writePost(2))).isEqualTo(ACCOUNT_LIMIT);
     }
 
     @Test
@@ -279,6 +301,14 @@ class MemoryGuardTest {
 
         assertThat(engines[0].getPendingRequestCount()).isLessThan(2 * (ROW_LIMIT + postingCount));
         assertThat(countAdmitted(_ -> 0, _ -> writePost(1))).isEqualTo((ROW_LIMIT - postingCount + 1) / 2);
+    }
+
+    private void restoreFirstEngine() throws IOException {
+        ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+        engines[0].captureSnapshot().writeTo(snapshot);
+        engines[0] = ShardEngine.readSnapshot(
+                engines[0].getSettings(), NO_LISTENER, new ByteArrayInputStream(snapshot.toByteArray()));
+        budget.setEngine(0, engines[0].getMemory());
     }
 
     private void createEngines(int siteCount) {

@@ -3,6 +3,7 @@ package dev.mulberry.server.config;
 import static dev.mulberry.server.config.NodeResources.MAX_LOOP_COUNT;
 
 import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.node.runtime.Zones;
 import dev.mulberry.server.os.CpuAffinity;
@@ -172,6 +173,7 @@ final class ConfigurationReader {
                 section.getBoolean("fast_failure_detection", false),
                 section.getBoolean("memory_holder", true),
                 heapMebibytes,
+                section.getInt("engine_mib", (int) NodeSettings.computeDefaultEngineSize(heapMebibytes), 64, 1 << 20),
                 section.getInt("log_mib", 1024, 64, 1 << 20),
                 section.getBoolean("log_io_uring", true),
                 Duration.ofHours(section.getInt("history_retention_hours", 0, 0, 876_000)),

@@ -18,6 +18,7 @@ public record NodeResources(
         boolean fastFailureDetection,
         boolean memoryHolder,
         int heapMebibytes,
+        int engineMebibytes,
         int logMebibytes,
         boolean logIoUring,
         Duration historyRetention,
@@ -28,11 +29,6 @@ public record NodeResources(
 
     /** The rings of the warm-up's throwaway nodes. The JVM would otherwise limit direct memory to the size of the heap. */
     private static final int WARM_UP_DIRECT_MEBIBYTES = 1024;
-
-    private static final int HEAP_TO_ENGINE_RATIO = 5;
-
-    /** The engines' memory is not taken from a smaller Java heap, which the warm-up needs whole. */
-    private static final int MIN_REDUCED_HEAP_MEBIBYTES = 1536;
 
     /** journal/measurements/jvm-options.md has the measurements. */
     private static final List<String> LOW_LATENCY_OPTIONS = List.of(
@@ -68,6 +64,7 @@ public record NodeResources(
                 historyRetention,
                 fastFailureDetection,
                 (long) heapMebibytes << 20,
+                (long) engineMebibytes << 20,
                 compressHistory);
     }
 
@@ -76,24 +73,16 @@ public record NodeResources(
         return shardLoopCount + gatewayLoopCount;
     }
 
-    /** Returns the part of {@code heapMebibytes} that is reserved outside the Java heap for the engines' tables. */
-    public int getEngineMebibytes() {
-        return coreCount == 1
-                ? 0
-                : Math.clamp(
-                        (long) heapMebibytes - MIN_REDUCED_HEAP_MEBIBYTES, 0, heapMebibytes / HEAP_TO_ENGINE_RATIO);
-    }
-
     public int getHandshakeThreadCount() {
         return Math.clamp(coreCount / 2, 1, 4);
     }
 
     /** Returns the options of the JVM that runs the node. Later options override earlier ones. */
     public List<String> getJvmOptions() {
-        int javaHeapMebibytes = heapMebibytes - getEngineMebibytes();
+
         List<String> options = new ArrayList<>(List.of(
                 "-XX:ActiveProcessorCount=" + coreCount,
-                "-Xmx" + javaHeapMebibytes + "m",
+                "-Xmx" + heapMebibytes + "m",
                 "-XX:MaxDirectMemorySize=" + (heapMebibytes + WARM_UP_DIRECT_MEBIBYTES) + "m",
                 "-XX:+ExitOnOutOfMemoryError",
                 // The JVM otherwise updates a mapped file at safepoints, which stalls behind a busy disk.
@@ -103,7 +92,7 @@ public record NodeResources(
             // A concurrent collector and the optimizing compiler would compete with the loops for the only core.
             options.addAll(List.of("-XX:+UseSerialGC", "-Xms128m", "-Xmn32m", "-XX:TieredStopAtLevel=1"));
         } else {
-            options.add("-Xms" + javaHeapMebibytes + "m");
+            options.add("-Xms" + heapMebibytes + "m");
             options.addAll(LOW_LATENCY_OPTIONS);
             if (Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage"))) {
                 // This covers compiled code. HugePages covers the heap, so the JVM's warning about it is wrong.

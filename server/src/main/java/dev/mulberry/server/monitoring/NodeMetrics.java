@@ -100,7 +100,7 @@ public final class NodeMetrics implements MultiCollector {
                 createGauge("clock_may_stamp", "1 if the node passes the clock check", toNumber(clock.mayStamp())),
                 createGauge("engine_rows", "Live postings, waiting orders and pending requests", (double)
                         context.getEngineMemory().getLiveRowCount()),
-                createGauge("engine_row_limit", "The number of engine rows that the heap allows", (double)
+                createGauge("engine_row_limit", "The number of engine rows that engine_mib allows", (double)
                         context.getEngineMemory().getRowLimit()),
                 createGauge("engine_memory_bytes", "Native memory that the engines' tables use", (double)
                         NativeHeap.getUsedBytes()),

@@ -46,6 +46,15 @@ class ClusterConfigurationTest {
         assertThat(cluster.getNode("a3").resources().getJvmOptions()).contains("-XX:MaxDirectMemorySize=1536m");
     }
 
+    @ParameterizedTest
+    @CsvSource({"'', 1024", "engine_mib = 8000, 8000"})
+    void sizesTheEnginesApartFromTheJavaHeap(String setting, long engineMebibytes) throws IOException {
+        NodeResources resources = readText(ONE_SITE + setting).getNode("a3").resources();
+
+        assertThat(resources.getNodeSettings().engineBytes()).isEqualTo(engineMebibytes << 20);
+        assertThat(resources.getJvmOptions()).contains("-Xmx2560m");
+    }
+
     @Test
     void readsARepeatedNtpServerOnce() throws IOException {
         ClusterConfiguration cluster = readText(ONE_SITE + "[cluster]\nntp_servers = ['time', 'TIME', 'time:123']");
