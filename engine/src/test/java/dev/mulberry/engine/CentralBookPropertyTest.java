@@ -1,5 +1,7 @@
 package dev.mulberry.engine;
 
+import static dev.mulberry.engine.TestSite.DEALER;
+import java.util.BitSet;
 import static dev.mulberry.engine.TestSite.INSTRUMENT;
 import static dev.mulberry.engine.TestSite.TRADER;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,18 +27,23 @@ class CentralBookPropertyTest {
 
     @Test
     void uncontendedWaitingOrderGetsTheFillsOfOneCentralBook() {
-        assertThat(countComparedOrders(0)).isGreaterThan(3 * SEED_COUNT);
+        assertThat(countComparedOrders(0, /* hasBlockedDealer= */ false)).isGreaterThan(3 * SEED_COUNT);
+    }
+
+    @Test
+    void postingsOfABlockingDealerChangeNoFill() {
+        assertThat(countComparedOrders(0, /* hasBlockedDealer= */ true)).isGreaterThan(3 * SEED_COUNT);
     }
 
     @Test
     void propertyFailsWithoutClaims() {
-        assertThatThrownBy(() -> countComparedOrders(ForecastFeature.WHOLE_FILLS.getBit()))
+        assertThatThrownBy(() -> countComparedOrders(ForecastFeature.WHOLE_FILLS.getBit(), /* hasBlockedDealer= */ false))
                 .hasMessageContaining("fills of order");
     }
 
-    private static long countComparedOrders(int disabledFeatures) {
+    private static long countComparedOrders(int disabledFeatures, boolean hasBlockedDealer) {
         return LongStream.rangeClosed(1, SEED_COUNT)
-                .map(seed -> new Run(seed, disabledFeatures).sendRequests())
+                .map(seed -> new Run(seed, disabledFeatures).sendRequests(hasBlockedDealer))
                 .sum();
     }
 
@@ -51,6 +58,10 @@ class CentralBookPropertyTest {
 
     private static final class Run {
         private static final int REQUEST_COUNT = 24;
+
+/** Each account has a firm with the same id. */
+private static final int BLOCKING_DEALER = 3;
+
         private static final long BASE_PRICE = 1_000_000;
 
         private final long seed;
@@ -77,12 +88,23 @@ class CentralBookPropertyTest {
         }
 
         /** Returns the number of orders that waited. */
-        long sendRequests() {
+        long sendRequests(boolean hasBlockedDealer) {
+            if (hasBlockedDealer) {
+                for (TestSite site : venue.getSites()) {
+                    site.commit(site.commands.writeAccountFirms(0, BLOCKING_DEALER + 1, DEALER, DEALER, TRADER, BLOCKING_DEALER));
+                    site.commit(site.commands.writeDealerRule(0, BLOCKING_DEALER, /* blocksByDefault= */ true, new BitSet()));
+                }
+            }
             long comparedCount = 0;
             for (int count = 0; count < REQUEST_COUNT; count++) {
                 TestSite site = venue.getSite(random.nextInt(Protocol.MAX_SITE_COUNT));
                 if (book.size() < 2 || random.nextInt(3) == 0) {
                     addPosting(site);
+                    if (hasBlockedDealer) {
+                        long price = BASE_PRICE + 100L * random.nextInt(-2, 10);
+                        long quantity = minFillQuantity + unit * random.nextInt(1, 500);
+                        site.commit(site.commands.writePost(BLOCKING_DEALER, ++lastId, INSTRUMENT, Side.SELL, price, quantity, 0, 0));
+                    }
                 } else {
                     comparedCount += compareOrder(site) ? 1 : 0;
                 }
