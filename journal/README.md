@@ -69,6 +69,7 @@ describes its own time. The [manual](../README.md#documentation) describes today
 | [How does a replica catch up?](decisions/state-transfer.md) | Snapshot and history are fetched independently | Yes |
 | [When is an export complete?](decisions/export-completeness.md) | A marker event moves an idle frontier on demand | Yes |
 | [How is history followed?](decisions/event-subscription.md) | The client reads stable pages | Yes |
+| [How does matching skip a blocked counterparty?](decisions/counterparty-permissions.md) | A bit per pair in each shard; an order plans by posting where sums would include a blocked one | Yes |
 | [How are trades and open orders reported?](decisions/trade-reports.md) | The client merges pages of each origin log; a firm never changes | Yes |
 | [How does Python connect?](decisions/python-client.md) | Through the Java library in a child process | Yes |
 | **The order path** | | |

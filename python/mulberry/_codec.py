@@ -15,7 +15,7 @@ _CONVERTERS_BY_FIELD: Mapping[str, Callable[[Any], object]] = {
     "tick_size": Decimal,
     "reference_price": Decimal,
     "price_band_percent": Decimal,
-    "side": Side,
+    "side": Side, "pending_sites": tuple,
 }
 
 

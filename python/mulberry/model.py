@@ -115,6 +115,7 @@ class Fill:
     quantity: int
     maker: bool
     counterparty_account_id: int
+    counterparty_firm: str
 
 
 @dataclass(frozen=True, slots=True)
@@ -163,6 +164,25 @@ class Resolution:
     @property
     def filled_quantity(self) -> int:
         return sum(fill.quantity for fill in self.fills)
+
+
+@dataclass(frozen=True, slots=True)
+class ControlChange:
+    """A dealer's saved change. pending_sites may still trade without it, and apply it once they are reachable."""
+
+    summary: str
+    pending_sites: tuple[str, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class CounterpartyPermission:
+    """The client firm "*" stands for all that have no permission of their own."""
+
+    dealer_firm: str
+    client_firm: str
+    allowed: bool
+    blocked_by_operator: bool
+    blocked_by_dealer: bool
 
 
 @dataclass(frozen=True, slots=True)

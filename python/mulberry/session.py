@@ -16,6 +16,8 @@ from .model import (
     Amend,
     Book,
     Cancel,
+    ControlChange,
+    CounterpartyPermission,
     FillBatch,
     Instrument,
     Logon,
@@ -179,6 +181,18 @@ class Session:
         if sites := result["unreachable_sites"]:
             warnings.warn(f"the list lacks the latest events of the unreachable sites {sites}", stacklevel=2)
         return [_codec.decode_record(OpenRequest, request) for request in result["requests"]]
+
+    def block_counterparty(self, firm: str) -> ControlChange:
+        """Stops firm from seeing and trading the postings of this dealer's firm. It works at a site that is cut off."""
+        return _codec.decode_record(ControlChange, self._call("block_counterparty", {"firm": firm}))
+
+    def unblock_counterparty(self, firm: str) -> ControlChange:
+        """Ends the block of this dealer's firm. An operator's block stays."""
+        return _codec.decode_record(ControlChange, self._call("unblock_counterparty", {"firm": firm}))
+
+    def list_counterparties(self) -> list[CounterpartyPermission]:
+        """Returns the permissions of this dealer's firm or, for an operator or viewer, of all."""
+        return [_codec.decode_record(CounterpartyPermission, row) for row in self._call("list_counterparties", {})]
 
     def list_instruments(self) -> list[Instrument]:
         return [_codec.decode_record(Instrument, instrument) for instrument in self._call("list_instruments", {})]

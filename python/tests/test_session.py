@@ -62,6 +62,18 @@ class SessionTest(unittest.TestCase):
         self.assertEqual((cancelled.type, cancelled.other_reports[-1].filled_quantity), ("CANCELLED", 30))
         wait_for_offers(self.trader, self.bond, 0)
 
+    def test_a_dealer_blocks_and_unblocks_a_firm(self) -> None:
+        self.assertEqual(self.dealer.block_counterparty("Fund"), mulberry.ControlChange("Bank has blocked Fund", ()))
+        try:
+            self.assertEqual(self.trader.get_book(self.bond).offers, ())
+            self.assertEqual(self.trader.buy(self.bond, 100, 5).reason, "SOLD_OUT")
+            self.assertEqual(
+                self.dealer.list_counterparties(), [mulberry.CounterpartyPermission("Bank", "Fund", False, False, True)]
+            )
+        finally:
+            self.dealer.unblock_counterparty("Fund")
+        self.assertEqual([fill.counterparty_firm for fill in self.trader.buy(self.bond, 100, 5).fills], ["Bank"])
+
     def test_a_mass_cancel_ends_a_resting_order(self) -> None:
         with self.trader.stream_fills(all_reports=True) as stream:
             resting = self.trader.sell(self.bond, 101, 5, TimeInForce.DAY)

@@ -157,6 +157,16 @@
     </group>
   </sbe:message>
 
+  <sbe:message name="EditCounterparties" id="50" sinceVersion="4" description="Blocks and allows client firms of one dealer firm">
+    <field name="dealerFirmId" id="1" type="int32"/>
+    <field name="byDealer" id="2" type="uint8" description="1 for the dealer's own blocks, 0 for the operators'"/>
+    <group name="supersededChanges" id="3" description="The changes whose blocks of these firms the author had applied">
+      <field name="changeId" id="4" type="int64"/>
+    </group>
+    <data name="blockedFirmIds" id="5" type="varBytes" description="A bit for each firm id, the lowest first; 0 stands for all firms"/>
+    <data name="allowedFirmIds" id="6" type="varBytes"/>
+  </sbe:message>
+
   <!-- Exchange. A (count, digest) pair identifies the set of changes in a prefix of a log, in any order. -->
 
   <sbe:message name="ChangeLogHead" id="20" description="From a control group's leader to every node of the cluster">

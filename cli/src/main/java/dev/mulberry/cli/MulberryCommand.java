@@ -54,6 +54,7 @@ import picocli.CommandLine.ScopeType;
             StatusCommand.class,
             InstrumentsCommand.class,
             AccountsCommand.class,
+            CounterpartiesCommand.class,
             ChangesCommand.class,
             VenueCommands.HaltCommand.class,
             VenueCommands.CloseCommand.class,

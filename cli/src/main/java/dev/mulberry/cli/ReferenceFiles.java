@@ -201,7 +201,7 @@ final class ReferenceFiles {
         return limit;
     }
 
-    private static <T> List<T> requireRows(Path file, List<T> rows) {
+    static <T> List<T> requireRows(Path file, List<T> rows) {
         if (rows.isEmpty()) {
             throw new IllegalArgumentException(file + " has no rows below its header");
         }

@@ -3,13 +3,30 @@ package dev.mulberry.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.testbed.cluster.LocalCluster;
+import dev.mulberry.testbed.cluster.LocalClusterOptions;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.stream.Stream;
 
 /** Runs commands in this process, against a local cluster. */
 record ClusterCommands(LocalCluster cluster) {
     record Result(int exitCode, String output, String errors) {}
+
+    /** Starts three sites of one node and two shards, and waits until they are ready. */
+    static LocalCluster startSmallCluster(Path directory) throws Exception {
+        LocalCluster cluster = LocalCluster.start(LocalClusterOptions.builder(directory.resolve("cluster"))
+                .nodesPerSite(1)
+                .replicaCount(1)
+                .shardCount(2)
+                .maxClockOffset(Duration.ZERO)
+                .nodeSetting("cores", "1")
+                .nodeSetting("max_warm_up_seconds", "0")
+                .build());
+        cluster.waitUntilReady(Duration.ofMinutes(2));
+        return cluster;
+    }
 
     /** Single spaces separate the arguments, and a tilde stands for a space within one. */
     Result runCommand(String commandLine) {

@@ -59,7 +59,7 @@ class PythonPackageTest {
             commands.repeatUntilSuccessful("accounts load "
                     + Files.writeString(
                             directory.resolve("accounts.csv"),
-                            "account,role,secret\nbank,dealer,%1$s\ncautious,dealer,%1$s\nfund,trader,%1$s\n"
+                            "account,role,secret,firm\nbank,dealer,%1$s,Bank\ncautious,dealer,%1$s,\nfund,trader,%1$s,Fund\n"
                                     .formatted(SECRET)));
 
             String output = runPython(

@@ -4,11 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.testbed.cluster.Fault;
 import dev.mulberry.testbed.cluster.LocalCluster;
-import dev.mulberry.testbed.cluster.LocalClusterOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
@@ -37,15 +35,7 @@ class ReportCommandsTest {
 
     @BeforeAll
     static void startVenue() throws Exception {
-        cluster = LocalCluster.start(LocalClusterOptions.builder(directory.resolve("cluster"))
-                .nodesPerSite(1)
-                .replicaCount(1)
-                .shardCount(2)
-                .maxClockOffset(Duration.ZERO)
-                .nodeSetting("cores", "1")
-                .nodeSetting("max_warm_up_seconds", "0")
-                .build());
-        cluster.waitUntilReady(Duration.ofMinutes(2));
+        cluster = ClusterCommands.startSmallCluster(directory);
         commands = new ClusterCommands(cluster);
         Files.writeString(directory.resolve("secret"), SECRET);
         commands.repeatUntilSuccessful(

@@ -1,13 +1,16 @@
 package dev.mulberry.client;
 
 import dev.mulberry.client.model.AccountDefinition;
+import dev.mulberry.client.model.CounterpartyDefinition;
 import dev.mulberry.client.model.InstrumentDefinition;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.RiskDefinition;
 import dev.mulberry.protocol.Prices;
+import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.TradingSchedule;
 import java.security.SecureRandom;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -27,6 +30,7 @@ public final class Administration {
 
     private static final int DEFINITIONS_PER_COMMAND = 6_000;
     private static final int ACCOUNTS_PER_COMMAND = 3_500;
+    private static final int COUNTERPARTIES_PER_COMMAND = 7_500;
 
     private final Session session;
 
@@ -91,6 +95,21 @@ public final class Administration {
                                 newNames.contains(account.name()) ? "new" : "",
                                 formatLimit(account.suspendAfterMillis()),
                                 account.firm()))
+                        .toList());
+    }
+
+    /**
+     * Sets the permissions of the listed pairs, and leaves the others and the dealers' own blocks. Works at a site that is cut off. A
+     * dealer firm's row for all firms is sent after its other rows, so no command of a large load allows what the whole load blocks.
+     */
+    public CompletableFuture<String> loadCounterparties(List<CounterpartyDefinition> permissions) {
+        return loadInBatches(
+                "counterparties.load",
+                COUNTERPARTIES_PER_COMMAND,
+                permissions.stream()
+                        .sorted(Comparator.comparing(CounterpartyDefinition::dealerFirm)
+                                .thenComparing(row -> row.clientFirm().equals(Protocol.ALL_FIRMS)))
+                        .map(row -> List.of(row.dealerFirm(), row.clientFirm(), Boolean.toString(row.allowed())))
                         .toList());
     }
 

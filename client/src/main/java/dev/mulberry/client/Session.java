@@ -5,6 +5,8 @@ import dev.mulberry.client.history.EventSubscription;
 import dev.mulberry.client.history.EventToken;
 import dev.mulberry.client.model.Book;
 import dev.mulberry.client.model.Cancel;
+import dev.mulberry.client.model.ControlChange;
+import dev.mulberry.client.model.CounterpartyPermission;
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.HistoryDigest;
 import dev.mulberry.client.model.HistoryPage;
@@ -305,6 +307,29 @@ public final class Session implements AutoCloseable {
     /** Lists the account's live postings and waiting orders at all sites. An operator or viewer gets those of every account. */
     public CompletableFuture<List<OpenRequest>> listOpenRequests() {
         return getReports().listOpenRequests(ReportFilter.ALL).thenApply(OpenRequestList::requests);
+    }
+
+    /**
+     * Stops {@code clientFirm} from seeing and trading the postings of every dealer of this account's firm. Works at a site that is cut
+     * off, and completes once every reachable site enforces it.
+     */
+    public CompletableFuture<ControlChange> blockCounterparty(String clientFirm) {
+        return new DealerCommands(this).runChange("block", clientFirm);
+    }
+
+    /** Ends the blocks of {@link #blockCounterparty} that this site knows. An operator's block stays. */
+    public CompletableFuture<ControlChange> unblockCounterparty(String clientFirm) {
+        return new DealerCommands(this).runChange("unblock", clientFirm);
+    }
+
+    /** Lists the permissions of a dealer's own firm. An operator or viewer gets those of every dealer firm. */
+    public CompletableFuture<List<CounterpartyPermission>> listCounterparties() {
+        return listCounterparties("");
+    }
+
+    /** Like {@link #listCounterparties()}, for one dealer firm unless {@code dealerFirm} is empty. */
+    public CompletableFuture<List<CounterpartyPermission>> listCounterparties(String dealerFirm) {
+        return new DealerCommands(this).listCounterparties(dealerFirm);
     }
 
     /** Returns the reads of trades and open requests, and the operator's cancel. */

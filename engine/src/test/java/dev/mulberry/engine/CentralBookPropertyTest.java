@@ -1,7 +1,6 @@
 package dev.mulberry.engine;
 
 import static dev.mulberry.engine.TestSite.DEALER;
-import java.util.BitSet;
 import static dev.mulberry.engine.TestSite.INSTRUMENT;
 import static dev.mulberry.engine.TestSite.TRADER;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +14,7 @@ import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -37,7 +37,8 @@ class CentralBookPropertyTest {
 
     @Test
     void propertyFailsWithoutClaims() {
-        assertThatThrownBy(() -> countComparedOrders(ForecastFeature.WHOLE_FILLS.getBit(), /* hasBlockedDealer= */ false))
+        assertThatThrownBy(
+                        () -> countComparedOrders(ForecastFeature.WHOLE_FILLS.getBit(), /* hasBlockedDealer= */ false))
                 .hasMessageContaining("fills of order");
     }
 
@@ -59,8 +60,8 @@ class CentralBookPropertyTest {
     private static final class Run {
         private static final int REQUEST_COUNT = 24;
 
-/** Each account has a firm with the same id. */
-private static final int BLOCKING_DEALER = 3;
+        /** Each account has a firm with the same id. */
+        private static final int BLOCKING_DEALER = 3;
 
         private static final long BASE_PRICE = 1_000_000;
 
@@ -91,8 +92,10 @@ private static final int BLOCKING_DEALER = 3;
         long sendRequests(boolean hasBlockedDealer) {
             if (hasBlockedDealer) {
                 for (TestSite site : venue.getSites()) {
-                    site.commit(site.commands.writeAccountFirms(0, BLOCKING_DEALER + 1, DEALER, DEALER, TRADER, BLOCKING_DEALER));
-                    site.commit(site.commands.writeDealerRule(0, BLOCKING_DEALER, /* blocksByDefault= */ true, new BitSet()));
+                    site.commit(site.commands.writeAccountFirms(
+                            0, BLOCKING_DEALER + 1, DEALER, DEALER, TRADER, BLOCKING_DEALER));
+                    site.commit(site.commands.writeDealerRule(
+                            0, BLOCKING_DEALER, /* blocksByDefault= */ true, new BitSet()));
                 }
             }
             long comparedCount = 0;
@@ -103,7 +106,8 @@ private static final int BLOCKING_DEALER = 3;
                     if (hasBlockedDealer) {
                         long price = BASE_PRICE + 100L * random.nextInt(-2, 10);
                         long quantity = minFillQuantity + unit * random.nextInt(1, 500);
-                        site.commit(site.commands.writePost(BLOCKING_DEALER, ++lastId, INSTRUMENT, Side.SELL, price, quantity, 0, 0));
+                        site.commit(site.commands.writePost(
+                                BLOCKING_DEALER, ++lastId, INSTRUMENT, Side.SELL, price, quantity, 0, 0));
                     }
                 } else {
                     comparedCount += compareOrder(site) ? 1 : 0;

@@ -156,7 +156,8 @@ class CounterpartyTest extends ThreeSiteFixture {
         postOffer(BROKER_DEALER, 100, 300);
         for (int count = 0; count < SearchLimit.LONG_WALK_ROWS; count++) {
             if (count == SearchLimit.LONG_WALK_ROWS - 10) {
-                assertThat(a.sumFills(sendOrder(a, TRADER, TimeInForce.IOC, 10))).isEqualTo(10);
+                assertThat(a.sumFills(sendOrder(a, TRADER, TimeInForce.IOC, 10)))
+                        .isEqualTo(10);
             }
             a.offer(++lastId, 99, 3, 0);
         }
@@ -170,7 +171,8 @@ class CounterpartyTest extends ThreeSiteFixture {
     private void setBankRule(boolean blocksByDefault, int... exceptionFirmIds) {
         BitSet exceptions = new BitSet();
         IntStream.of(exceptionFirmIds).forEach(exceptions::set);
-        venue.getSites().forEach(site -> site.commit(site.commands.writeDealerRule(0, BANK, blocksByDefault, exceptions)));
+        venue.getSites()
+                .forEach(site -> site.commit(site.commands.writeDealerRule(0, BANK, blocksByDefault, exceptions)));
     }
 
     private long postOffer(int dealer, long price, long quantity) {
@@ -181,7 +183,15 @@ class CounterpartyTest extends ThreeSiteFixture {
 
     private long startOrder(TestSite site, int trader, TimeInForce timeInForce, long quantity) {
         site.commit(site.commands.writeOrder(
-                trader, ++lastId, INSTRUMENT, Side.BUY, timeInForce, PRICE, quantity, 0, Protocol.DEFAULT_QUOTA_WAIT_MILLIS));
+                trader,
+                ++lastId,
+                INSTRUMENT,
+                Side.BUY,
+                timeInForce,
+                PRICE,
+                quantity,
+                0,
+                Protocol.DEFAULT_QUOTA_WAIT_MILLIS));
         return lastId;
     }
 

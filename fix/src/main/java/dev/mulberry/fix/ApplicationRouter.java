@@ -6,6 +6,7 @@ import dev.mulberry.fix.marketdata.SecurityLists;
 import dev.mulberry.fix.message.InboundMessage;
 import dev.mulberry.fix.message.OutboundMessage;
 import dev.mulberry.fix.order.AccountMassStatus;
+import dev.mulberry.fix.order.DealerRequests;
 import dev.mulberry.fix.order.OrderEntry;
 import dev.mulberry.fix.order.TradeCaptureRequests;
 import dev.mulberry.protocol.Reason;
@@ -25,6 +26,7 @@ record ApplicationRouter(
         SecurityLists securityLists,
         AccountMassStatus accountStatus,
         TradeCaptureRequests tradeCaptures,
+        DealerRequests dealerRequests,
         BookFeeds bookFeeds,
         StepQueue querySteps,
         Consumer<OutboundMessage> output) {
@@ -51,7 +53,7 @@ record ApplicationRouter(
             case MsgType.QUOTE, MsgType.MASS_QUOTE, MsgType.QUOTE_CANCEL -> orders.onQuoteMessage(message);
             case MsgType.TRADE_CAPTURE_REPORT_REQUEST -> tradeCaptures.onRequest(message);
             case MsgType.MARKET_DATA_REQUEST -> bookFeeds.onRequest(message);
-            case MsgType.ORDER_MASS_STATUS_REQUEST, MsgType.SECURITY_LIST_REQUEST -> queueQuery(message);
+            case MsgType.ORDER_MASS_STATUS_REQUEST, MsgType.SECURITY_LIST_REQUEST, MsgType.NEWS -> queueQuery(message);
             default ->
                 rejectMessage(
                         message,
@@ -66,6 +68,8 @@ record ApplicationRouter(
                     message, BusinessRejectReason.OTHER, Reason.OVERLOADED + ": too many list requests are unanswered");
         } else if (message.getType().equals(MsgType.SECURITY_LIST_REQUEST)) {
             securityLists.onRequest(message);
+        } else if (message.getType().equals(MsgType.NEWS)) {
+            dealerRequests.onRequest(message);
         } else if (dropCopy || AccountMassStatus.asksForAccount(message)) {
             accountStatus.onRequest(message);
         } else {

@@ -11,6 +11,7 @@ import dev.mulberry.fix.marketdata.SecurityLists;
 import dev.mulberry.fix.message.InboundMessage;
 import dev.mulberry.fix.message.RequestRefusal;
 import dev.mulberry.fix.order.AccountMassStatus;
+import dev.mulberry.fix.order.DealerRequests;
 import dev.mulberry.fix.order.OrderEntry;
 import dev.mulberry.fix.order.TradeCaptureRequests;
 import dev.mulberry.fix.order.VenueBridge;
@@ -337,6 +338,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
                 new SecurityLists(venue, context.listQueries(), queues.getQuerySteps(), memory, layer::sendMessage),
                 new AccountMassStatus(venue, queues.getQuerySteps(), memory, layer::sendMessage),
                 new TradeCaptureRequests(venue, queues.getQuerySteps(), memory, layer::sendMessage),
+                new DealerRequests(venue, queues.getQuerySteps(), layer::sendMessage),
                 bookFeeds,
                 queues.getQuerySteps(),
                 layer::sendMessage);

@@ -192,9 +192,13 @@ final class FixVenue implements AutoCloseable {
     }
 
     String addAccount(AccountRole role) throws Exception {
+        return addAccount(role, "");
+    }
+
+    String addAccount(AccountRole role, String firm) throws Exception {
         String name = "account-" + ++nameCount;
         administration
-                .loadAccounts(List.of(new AccountDefinition(name, role, PASSWORD)))
+                .loadAccounts(List.of(new AccountDefinition(name, role, PASSWORD).withFirm(firm)))
                 .get();
         return name;
     }

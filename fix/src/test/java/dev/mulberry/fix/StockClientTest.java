@@ -173,6 +173,37 @@ class StockClientTest {
     }
 
     @Test
+    void aDealerSeesTheFirmOfAFillAndBlocksIt() throws Exception {
+        try (StockClient bank = new StockClient(venue, 0, venue.addAccount(AccountRole.DEALER, "Bank"));
+                StockClient fund = new StockClient(venue, 1, venue.addAccount(AccountRole.TRADER, "Société A"))) {
+            bank.awaitLogon();
+            fund.awaitLogon();
+            bank.sendMessage("S", "117=quote|133=100|135=3000|" + bond);
+            bank.expectMessage("35=AI|297=0");
+            venue.awaitOffer(1, bond, "100");
+            fund.sendRequest("D", "11=first|54=1|40=2|44=100|38=30|59=3|" + bond);
+            for (String type : List.of("35=8", "35=AE")) {
+                fund.expectMessage(type + "|452=17|523=Bank|803=1");
+                bank.expectMessage(type + "|452=17|523=Société A|803=1");
+            }
+
+            bank.sendMessage("B", "148=BLOCK_COUNTERPARTY|33=1|58=Société A");
+            bank.expectMessage("35=B|148=BLOCK_COUNTERPARTY IN_FORCE|58=Bank has blocked Société A");
+            fund.sendRequest("D", "11=second|54=1|40=2|44=100|38=30|59=3|" + bond);
+            fund.expectMessage("35=8|11=second|14=0|58=SOLD_OUT");
+
+            fund.sendMessage("B", "148=UNBLOCK_COUNTERPARTY|33=1|58=Société A");
+            fund.expectMessage("35=j|372=B|380=6");
+            bank.sendMessage("B", "148=UNBLOCK_COUNTERPARTY|33=1|58=Missing");
+            bank.expectMessage("35=j|380=0|58=INVALID_ARGUMENT: there is no firm 'Missing'");
+            bank.sendMessage("B", "148=UNBLOCK_COUNTERPARTY|33=1|58=Société A");
+            bank.expectMessage("35=B|148=UNBLOCK_COUNTERPARTY IN_FORCE");
+            fund.sendRequest("D", "11=third|54=1|40=2|44=100|38=30|59=3|" + bond);
+            fund.expectMessage("35=8|11=third|150=F");
+        }
+    }
+
+    @Test
     void aRejectionRepeatsTheOrder() throws Exception {
         trader.sendRequest("D", "11=bad|1=FUND-7|453=1|448=alice|54=1|40=2|44=99.5|38=30|59=4|55=MISSING");
 

@@ -14,6 +14,7 @@ import dev.mulberry.protocol.Instrument;
 import dev.mulberry.simulator.check.Checkers;
 import dev.mulberry.simulator.check.CommittedLogs;
 import dev.mulberry.simulator.check.ConvergenceChecker;
+import dev.mulberry.simulator.check.CounterpartyChecker;
 import dev.mulberry.simulator.check.HaltChecker;
 import dev.mulberry.simulator.check.OperatorCommands;
 import dev.mulberry.simulator.check.TrackedRequest;
@@ -178,6 +179,10 @@ public final class Simulation {
     /** Opens a session of an unused trader account. It logs on while time passes. */
     public SimulatedClient connectTrader(String siteName) {
         return connectClient(AccountRole.TRADER, siteName);
+    }
+
+    public CounterpartyChecker getCounterpartyChecker() {
+        return checkers.getCounterpartyChecker();
     }
 
     public Operator getOperator(String siteName) {

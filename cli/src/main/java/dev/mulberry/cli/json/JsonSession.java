@@ -157,6 +157,17 @@ public final class JsonSession {
                                         "requests", Results.describeAll(list.requests(), Results::describeOpenRequest))
                                 .<JsonNode>set("unreachable_sites", Results.describeSites(list.unreachableSites())));
             }
+            case "block_counterparty" -> {
+                String firm = call.getText("firm");
+                yield () -> session.blockCounterparty(firm).thenApply(Results::describeChange);
+            }
+            case "unblock_counterparty" -> {
+                String firm = call.getText("firm");
+                yield () -> session.unblockCounterparty(firm).thenApply(Results::describeChange);
+            }
+            case "list_counterparties" ->
+                () -> session.listCounterparties()
+                        .thenApplyAsync(list -> Results.describeAll(list, Results::describePermission));
             case "get_book" -> {
                 Instrument instrument = requests.findInstrument(call);
                 int depth = getDepth(call);

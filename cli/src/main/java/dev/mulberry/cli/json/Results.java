@@ -5,6 +5,8 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.mulberry.client.model.Book;
+import dev.mulberry.client.model.ControlChange;
+import dev.mulberry.client.model.CounterpartyPermission;
 import dev.mulberry.client.model.InstrumentDetails;
 import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.model.MulberryException;
@@ -77,7 +79,9 @@ final class Results {
             object.put("remaining_quantity", report.remainingQuantity());
         }
         return report.isFill()
-                ? object.put("maker", report.maker()).put("counterparty_account_id", report.counterpartyAccountId())
+                ? object.put("maker", report.maker())
+                        .put("counterparty_account_id", report.counterpartyAccountId())
+                        .put("counterparty_firm", report.counterpartyFirm())
                 : object;
     }
 
@@ -116,6 +120,21 @@ final class Results {
                 .put("price_type", details.riskRules().priceType().name())
                 .put("halted", details.halted())
                 .put("delisted", details.delisted());
+    }
+
+    static ObjectNode describeChange(ControlChange change) {
+        return createObject()
+                .put("summary", change.summary())
+                .set("pending_sites", describeTexts(change.pendingSites()));
+    }
+
+    static ObjectNode describePermission(CounterpartyPermission permission) {
+        return createObject()
+                .put("dealer_firm", permission.dealerFirm())
+                .put("client_firm", permission.clientFirm())
+                .put("allowed", permission.isAllowed())
+                .put("blocked_by_operator", permission.blockedByOperator())
+                .put("blocked_by_dealer", permission.blockedByDealer());
     }
 
     static ObjectNode describeError(Throwable thrown) {

@@ -8,6 +8,7 @@ import dev.mulberry.node.control.codec.DefineDailyLimitsDecoder;
 import dev.mulberry.node.control.codec.DefineInstrumentRulesDecoder;
 import dev.mulberry.node.control.codec.DefineReferencePricesDecoder;
 import dev.mulberry.node.control.codec.DefineRiskRulesDecoder;
+import dev.mulberry.node.control.codec.EditCounterpartiesDecoder;
 import dev.mulberry.node.control.codec.EnterPhaseDecoder;
 import dev.mulberry.node.control.codec.LoadScheduleDecoder;
 import dev.mulberry.node.control.codec.MessageHeaderDecoder;
@@ -59,6 +60,7 @@ final class Change {
                     DefineReferencePricesDecoder.TEMPLATE_ID,
                     DefineDailyLimitsDecoder.TEMPLATE_ID -> true;
             case CloseVenueDecoder.TEMPLATE_ID -> true;
+            case EditCounterpartiesDecoder.TEMPLATE_ID -> true;
             case LoadScheduleDecoder.TEMPLATE_ID, EnterPhaseDecoder.TEMPLATE_ID -> ScheduleChanges.isReadable(this);
             default -> message.getTemplateId() <= CompleteCommandDecoder.TEMPLATE_ID;
         };

@@ -10,6 +10,7 @@ import dev.mulberry.node.control.codec.DefineInstrumentRulesDecoder;
 import dev.mulberry.node.control.codec.DefineInstrumentsDecoder;
 import dev.mulberry.node.control.codec.DefineReferencePricesDecoder;
 import dev.mulberry.node.control.codec.DefineRiskRulesDecoder;
+import dev.mulberry.node.control.codec.EditCounterpartiesDecoder;
 import dev.mulberry.node.control.codec.EnterPhaseDecoder;
 import dev.mulberry.node.control.codec.LoadScheduleDecoder;
 import dev.mulberry.node.control.codec.PublishDefinitionsDecoder;
@@ -26,16 +27,20 @@ import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.RiskRules;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the changes of a log, from its first, into rows that say who changed what from which value. Single-use. */
 final class ChangeDescriber {
+    private static final int FIRMS_PER_ROW = 10;
+
     private final Map<Integer, Account> accountsById = new HashMap<>();
     private final Map<Integer, InstrumentRules> rulesByInstrumentId = new HashMap<>();
     private final Map<Integer, RiskRules> riskRulesByInstrumentId = new HashMap<>();
@@ -96,6 +101,7 @@ final class ChangeDescriber {
                 ScheduleChanges.Step step = ScheduleChanges.decodeStep(change);
                 addRow(change, step.describeAction(), "schedule", step.describeDetail());
             }
+            case EditCounterpartiesDecoder.TEMPLATE_ID -> describeCounterparties(change);
             case CompleteCommandDecoder.TEMPLATE_ID -> {}
             default -> addRow(change, "change of kind " + message.getTemplateId(), "", "");
         }
@@ -172,6 +178,24 @@ final class ChangeDescriber {
                         formatUpdate(formatLimits(account), formatLimits(previous)));
             }
         }
+    }
+
+    /** One row names up to {@link #FIRMS_PER_ROW} client firms, so that a large file does not take a row for each pair. */
+    private void describeCounterparties(Change change) {
+        CounterpartyEdit edit = CounterpartyEdit.decodeEdit(change);
+        describeClientFirms(change, edit, edit.blocked(), edit.byDealer() ? "block" : "deny");
+        describeClientFirms(change, edit, edit.allowed(), edit.byDealer() ? "unblock" : "allow");
+    }
+
+    private void describeClientFirms(Change change, CounterpartyEdit edit, BitSet firmIds, String verb) {
+        firmIds.stream()
+                .mapToObj(firmId -> CounterpartyCommands.formatClientFirm(names, firmId))
+                .gather(Gatherers.windowFixed(FIRMS_PER_ROW))
+                .forEach(firms -> addRow(
+                        change,
+                        verb + " counterparties",
+                        CounterpartyCommands.formatClientFirm(names, edit.dealerFirmId()),
+                        String.join("; ", firms)));
     }
 
     private void describeClose(Change change, CloseVenueDecoder close) {

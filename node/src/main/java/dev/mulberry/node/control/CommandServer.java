@@ -101,16 +101,21 @@ final class CommandServer {
                             Reason.UNKNOWN_COMMAND, "'" + name + "' is not one of " + registrationsByName.keySet()));
         } else if (isProxyRequest(source, registration.scope())) {
             relay.forwardCall(callId, source, leaderFinder.applyAsInt(registration.scope()), invocation);
-        } else if (runningCallsById.size() >= MAX_RUNNING_COUNT) {
+        } else if (runningCallsById.size() >= getMaxRunningCount(name)) {
             sendFailure(
                     source,
                     callId,
-                    new CommandException(Reason.OVERLOADED, MAX_RUNNING_COUNT + " commands are running"));
+                    new CommandException(Reason.OVERLOADED, runningCallsById.size() + " commands are running"));
         } else {
             runningCallsById.put(
                     callId,
                     new RunningCall(callId, source, registration.scope(), startCall(source, registration, invocation)));
         }
+    }
+
+    /** Dealers cannot take the room that a halt needs. */
+    private static int getMaxRunningCount(String name) {
+        return name.startsWith(DealerCommands.NAME_PREFIX) ? MAX_RUNNING_COUNT / 2 : MAX_RUNNING_COUNT;
     }
 
     /** Answers the finished calls. A failure that is no {@link CommandException} is thrown here, and stops the node. */
@@ -171,7 +176,10 @@ final class CommandServer {
                 ? List.of(new Arguments(List.of()))
                 : CommandBody.decodeRows(body).stream().map(Arguments::new).toList();
         try {
-            return registration.command().execute(invocation, rows).thenApply(ControlJson::encodeValue);
+            return registration
+                    .command()
+                    .execute(invocation, rows)
+                    .thenApply(result -> result instanceof byte[] encoded ? encoded : ControlJson.encodeValue(result));
         } catch (CommandException e) {
             return CompletableFuture.failedFuture(e);
         }

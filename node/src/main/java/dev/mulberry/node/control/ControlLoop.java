@@ -102,6 +102,8 @@ public final class ControlLoop implements Loop {
         InstrumentCommands.registerCommands(this, node);
         VenueCommands.registerCommands(this, node);
         TradingDayCommands.registerCommands(this, node);
+        DealerCommands dealerCommands = new DealerCommands(this, server, loop.getTimeSource()::getMonotonicNanos);
+        new CounterpartyCommands(state.getCounterpartyBlocks(), dealerCommands).registerCommands(this, node);
         addService(new ScheduleRunner(node, loop, group, state, writer));
         RetirementCoordinator retirements =
                 new RetirementCoordinator(node, loop, this, state, exchange, writer, status);

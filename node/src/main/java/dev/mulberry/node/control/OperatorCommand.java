@@ -18,7 +18,7 @@ public interface OperatorCommand {
     }
 
     /**
-     * Returns a future, completed on the control loop, for a value that is sent as JSON.
+     * Returns a future, completed on the control loop, for a value that is sent as JSON, or for the bytes to send.
      *
      * @param rows at least one row
      */

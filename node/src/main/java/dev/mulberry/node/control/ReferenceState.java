@@ -12,6 +12,7 @@ import dev.mulberry.node.control.codec.DefineInstrumentRulesDecoder;
 import dev.mulberry.node.control.codec.DefineInstrumentsDecoder;
 import dev.mulberry.node.control.codec.DefineReferencePricesDecoder;
 import dev.mulberry.node.control.codec.DefineRiskRulesDecoder;
+import dev.mulberry.node.control.codec.EditCounterpartiesDecoder;
 import dev.mulberry.node.control.codec.EnterPhaseDecoder;
 import dev.mulberry.node.control.codec.FoundSiteDecoder;
 import dev.mulberry.node.control.codec.LoadScheduleDecoder;
@@ -48,7 +49,7 @@ import org.agrona.collections.LongHashSet;
  *
  * <ul>
  *   <li>Definitions and settings have one writer at a time, so they are never concurrent.
- *   <li>A resume or enable removes only the restrictions that its author had seen, so a concurrent halt or disable wins.
+ *   <li>A resume, enable or unblock removes only the restrictions that its author had seen, so a concurrent one wins.
  *   <li>A close or disable has an id, so one that was given on both sides of a partition counts once. Before rules
  *       version 6 it has a number, and which of the ended ones are due depends on the order: {@link RestrictionNumbers}.
  *   <li>The latest transition of the current schedule gives its phase.
@@ -72,6 +73,7 @@ final class ReferenceState {
     private final CloseNumbers closes = new CloseNumbers();
     private final DisableNumbers disables = new DisableNumbers();
     private final WithdrawalIds withdrawalIds = new WithdrawalIds();
+    private final CounterpartyBlocks counterpartyBlocks = new CounterpartyBlocks();
 
     private ReferenceData data;
     private boolean installationComplete;
@@ -98,6 +100,10 @@ final class ReferenceState {
         return disables;
     }
 
+    CounterpartyBlocks getCounterpartyBlocks() {
+        return counterpartyBlocks;
+    }
+
     WithdrawalIds getWithdrawalIds() {
         return withdrawalIds;
     }
@@ -119,7 +125,9 @@ final class ReferenceState {
 
     /** Returns the rules version that the applied changes prove every active site to apply, or 0. */
     int getMinRulesVersion() {
-        return withdrawalIds.isEmpty() && !hasTradingDayChange ? 0 : OperatorWithdrawals.FIRST_RULES_VERSION;
+        return withdrawalIds.isEmpty() && !data.getFirms().hasFirms() && !hasTradingDayChange
+                ? 0
+                : OperatorWithdrawals.FIRST_RULES_VERSION;
     }
 
     boolean isActive(int site, long installationId) {
@@ -169,8 +177,7 @@ final class ReferenceState {
                 unpublishedDefinitions.add(
                         new Definition(change.getId(), current -> current.withInstrumentRules(decodeRules(message))));
             case DefineAccountsDecoder.TEMPLATE_ID ->
-                unpublishedDefinitions.add(
-                        new Definition(change.getId(), current -> current.withAccounts(decodeAccounts(message))));
+                unpublishedDefinitions.add(new Definition(change.getId(), current -> defineAccounts(change, current)));
             case DefineRiskRulesDecoder.TEMPLATE_ID,
                     DefineReferencePricesDecoder.TEMPLATE_ID,
                     DefineDailyLimitsDecoder.TEMPLATE_ID ->
@@ -186,6 +193,7 @@ final class ReferenceState {
                         change, message.decode(new RemoveRestrictionDecoder()).addChangeId());
             case CloseVenueDecoder.TEMPLATE_ID -> closeVenue(change, message.decode(new CloseVenueDecoder()));
             case LoadScheduleDecoder.TEMPLATE_ID, EnterPhaseDecoder.TEMPLATE_ID -> applyScheduleStep(change);
+            case EditCounterpartiesDecoder.TEMPLATE_ID -> editCounterparties(change);
             case PutSettingDecoder.TEMPLATE_ID -> {
                 PutSettingDecoder setting = message.decode(new PutSettingDecoder());
                 data = data.withSetting(setting.key(), setting.value());
@@ -268,6 +276,23 @@ final class ReferenceState {
         if (step.closes() || step.isLoad()) {
             advanceRestrictionVersion(change);
         }
+    }
+
+    /** An event of an account with a firm is imported only after that firm is known. */
+    private static ReferenceData defineAccounts(Change change, ReferenceData current) {
+        ReferenceData defined = current.withAccounts(decodeAccounts(change.getMessage()));
+        Attribution author = change.getAttribution();
+        return defined.getFirms().hasFirms()
+                ? defined.withRestrictionChange(author.site(), author.sequence())
+                : defined;
+    }
+
+    private void editCounterparties(Change change) {
+        CounterpartyEdit edit = CounterpartyEdit.decodeEdit(change);
+        data = data.withDealerPermissions(
+                edit.dealerFirmId(),
+                counterpartyBlocks.applyEdit(change.getId(), edit, data.getDealerPermissions(edit.dealerFirmId())));
+        advanceRestrictionVersion(change);
     }
 
     private void advanceRestrictionVersion(Change change) {

@@ -31,6 +31,7 @@ final class ShardControlService implements ShardService {
     private final CloseDeadline closeDeadline;
     private final LongConsumer appliedVersionConsumer;
     private final CommandWriter commands = new CommandWriter();
+    private final CounterpartyProposer counterparties;
     private long proposedVersion;
     private int proposedCloseCount;
     private int proposedPostingCloseCount;
@@ -47,6 +48,7 @@ final class ShardControlService implements ShardService {
     ShardControlService(Shard shard, ControlLease lease, LongConsumer appliedVersionConsumer) {
         this.shard = shard;
         this.lease = lease;
+        this.counterparties = new CounterpartyProposer(shard, commands);
         this.closeDeadline = new CloseDeadline(shard.getNodeContext().getClockGuard());
         this.appliedVersionConsumer = appliedVersionConsumer;
     }
@@ -81,6 +83,7 @@ final class ShardControlService implements ShardService {
         proposedCloseCount = 0;
         proposedPostingCloseCount = 0;
         proposedInstrumentsVersion = 0;
+        counterparties.forgetProposals();
         appliedVersionConsumer.accept(ReferencePublisher.NOT_LEADER);
     }
 
@@ -101,6 +104,7 @@ final class ShardControlService implements ShardService {
             proposedVersion = data.getVersion();
             proposeClose(data, shard.getEngine());
             proposeInstruments(data, shard.getEngine());
+            counterparties.proposeDifference(data);
             proposeDisables(data, shard.getEngine());
             proposeCutoffs(data, shard.getEngine());
             proposePhase(data.getVersion(), phase);
@@ -108,6 +112,10 @@ final class ShardControlService implements ShardService {
         } else if (data.getVersion() <= appliedVersion) {
             proposeInstruments(data, shard.getEngine());
             proposeClose(data, shard.getEngine());
+            if (data.isLoaded() && data.getVersion() == appliedVersion) {
+                // The rules version can rise without a change of the data.
+                counterparties.proposeDifference(data);
+            }
         }
         // A shard without a control version has accepted nothing. Data of another version cannot end a halt.
         long shardVersion = Math.max(appliedVersion, proposedVersion);

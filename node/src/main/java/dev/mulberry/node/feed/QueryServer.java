@@ -5,8 +5,10 @@ import dev.mulberry.engine.PostingQuota;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.node.feed.QueryQueue.StepKey;
 import dev.mulberry.node.feed.codec.QueryDecoder;
+import dev.mulberry.node.reference.Account;
 import dev.mulberry.node.runtime.BackgroundScheduler;
 import dev.mulberry.node.shard.Shard;
+import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.BookEncoder;
 import dev.mulberry.protocol.BookQueryDecoder;
 import dev.mulberry.protocol.DigestQueryDecoder;
@@ -24,6 +26,7 @@ import dev.mulberry.protocol.PendingSitesQueryDecoder;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.QuotaEncoder;
 import dev.mulberry.protocol.QuotaQueryDecoder;
+import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.RequestIdQueryDecoder;
 import dev.mulberry.protocol.RequestIdStatusEncoder;
 import dev.mulberry.protocol.RequestStatusQueryDecoder;
@@ -32,6 +35,7 @@ import dev.mulberry.protocol.TradeQueryDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Answers client queries. The gateway has already checked their arguments, permissions and cursors. */
 final class QueryServer {
@@ -193,9 +197,14 @@ final class QueryServer {
 
     private void sendBook(QueryStep step, BookQueryDecoder query) {
         ShardEngine engine = shard.getEngine();
-        List<BookLevel> bids = engine.getBookLevels(query.instrumentId(), Side.BUY, query.depth());
-        List<BookLevel> offers = engine.getBookLevels(query.instrumentId(), Side.SELL, query.depth());
-        reads.spendRows((long) ROWS_PER_BOOK_LEVEL * (bids.size() + offers.size()));
+        Account reader = shard.getNodeContext().getReferenceData().findAccount(step.accountId());
+        if (step.accountId() != ReportWriter.ALL_ACCOUNTS && reader == null) {
+            step.sendRejection(
+                    query.queryId(), Reason.NOT_CAUGHT_UP, "the shard's leader does not have the account yet");
+            return;
+        }
+        List<BookLevel> bids = readLevels(query, Side.BUY, reader);
+        List<BookLevel> offers = readLevels(query, Side.SELL, reader);
         FrameWriter frames = new FrameWriter();
         BookEncoder book = frames.beginFrame(new BookEncoder())
                 .queryId(query.queryId())
@@ -207,6 +216,17 @@ final class QueryServer {
         offers.forEach(level -> writeLevel(levels.next().side(Side.SELL), level));
         frames.endFrame(book);
         step.sendLast(frames);
+    }
+
+    /** A trader sees only the postings that its firm may trade. */
+    private List<BookLevel> readLevels(BookQueryDecoder query, Side side, @Nullable Account reader) {
+        ShardEngine engine = shard.getEngine();
+        List<BookLevel> levels = reader != null && reader.role() == AccountRole.TRADER
+                ? engine.getPermittedBookLevels(
+                        query.instrumentId(), side, query.depth(), reader.firm().id(), reads::spendRows)
+                : engine.getBookLevels(query.instrumentId(), side, query.depth());
+        reads.spendRows((long) ROWS_PER_BOOK_LEVEL * levels.size());
+        return levels;
     }
 
     private static void writeLevel(BookEncoder.LevelsEncoder encoder, BookLevel level) {

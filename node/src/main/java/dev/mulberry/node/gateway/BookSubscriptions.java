@@ -4,8 +4,11 @@ import dev.mulberry.engine.state.WorkBudget;
 import dev.mulberry.node.feed.BatchReader;
 import dev.mulberry.node.feed.Cursor;
 import dev.mulberry.node.feed.codec.MessageHeaderDecoder;
+import dev.mulberry.node.reference.Account;
+import dev.mulberry.node.reference.Firm;
 import dev.mulberry.node.runtime.FairScheduler;
 import dev.mulberry.node.runtime.Loop;
+import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.BookDecoder;
 import dev.mulberry.protocol.BookEncoder;
 import dev.mulberry.protocol.BookQueryDecoder;
@@ -28,7 +31,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Conflated book updates. The gateway polls each subscribed book once for all its sessions, and passes it on when it
+ * Conflated book updates. The gateway polls each subscribed book once for all its sessions of one firm, and passes it on when it
  * has changed. The leader keeps no state and does no work per order, and a slow reader simply gets the latest book
  * later.
  */
@@ -45,7 +48,10 @@ final class BookSubscriptions {
     /** Copying, encrypting and sending this much of a book costs one row of the work budget. */
     private static final int BYTES_PER_ROW = 64;
 
-    private record BookKey(Instrument instrument, int depth) {}
+    /** The {@code firmId} of dealers, operators and viewers, which see every posting. */
+    private static final int WHOLE_BOOK = -1;
+
+    private record BookKey(Instrument instrument, int depth, int firmId) {}
 
     private final Map<BookKey, BookFeed> feedsByKey = new HashMap<>();
     private final ArrayDeque<BookFeed> visitOrder = new ArrayDeque<>();
@@ -72,10 +78,7 @@ final class BookSubscriptions {
             session.rejectQuery(query.queryId(), rejection);
             return;
         }
-        BookFeed feed = feedsByKey.computeIfAbsent(new BookKey(instrument, query.depth()), key -> {
-            visitOrder.addFirst(new BookFeed(key));
-            return visitOrder.getFirst();
-        });
+        BookFeed feed = findOrCreateFeed(new BookKey(instrument, query.depth(), getFirmId(session)));
         Subscriber subscriber = new Subscriber(session, feed, query, context.getNowNanos());
         subscribers.put(query.queryId(), subscriber);
         feed.subscribers.add(subscriber);
@@ -105,6 +108,18 @@ final class BookSubscriptions {
         return visitOrder.isEmpty() ? Loop.NO_DEADLINE : nextTickNanos;
     }
 
+    private BookFeed findOrCreateFeed(BookKey key) {
+        return feedsByKey.computeIfAbsent(key, _ -> {
+            visitOrder.addFirst(new BookFeed(key));
+            return visitOrder.getFirst();
+        });
+    }
+
+    private static int getFirmId(Session session) {
+        Account account = session.getAccount();
+        return account.role() == AccountRole.TRADER ? account.firm().id() : WHOLE_BOOK;
+    }
+
     private void releaseSubscriber(Subscriber subscriber) {
         subscriber.feed.subscribers.remove(subscriber);
         memory.addUnits(subscriber.session.getUsage(), -1);
@@ -130,7 +145,7 @@ final class BookSubscriptions {
 
     private static final class Subscriber {
         final Session session;
-        final BookFeed feed;
+        BookFeed feed;
         final long queryId;
         final Cursor requiredCursor;
         final long intervalNanos;
@@ -178,8 +193,23 @@ final class BookSubscriptions {
                     .id();
         }
 
+        /** Moves the subscribers whose accounts have been given a firm, and returns whether there were any. */
+        private boolean moveSubscribersWithNewFirm() {
+            return key.firmId() == Firm.NONE.id()
+                    && subscribers.removeIf(subscriber -> {
+                        int firmId = getFirmId(subscriber.session);
+                        if (firmId != key.firmId()) {
+                            subscriber.feed = findOrCreateFeed(new BookKey(key.instrument(), key.depth(), firmId));
+                            subscriber.feed.subscribers.add(subscriber);
+                            subscriber.feed.nextRefreshNanos = 0;
+                            subscriber.sentVersion = 0;
+                        }
+                        return firmId != key.firmId();
+                    });
+        }
+
         void startRefresh(int accountId) {
-            if (subscribers.isEmpty()) {
+            if (moveSubscribersWithNewFirm() || subscribers.isEmpty()) {
                 refreshing = false;
                 return;
             }

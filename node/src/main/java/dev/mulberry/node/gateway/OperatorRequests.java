@@ -1,5 +1,6 @@
 package dev.mulberry.node.gateway;
 
+import dev.mulberry.node.control.DealerCommands;
 import dev.mulberry.node.control.OperatorRelay;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.BooleanType;
@@ -15,10 +16,17 @@ import java.util.List;
 /** Authorizes one connection's operator commands, joins the chunks of each request and splits its result. */
 final class OperatorRequests {
     private static final int MAX_RUNNING_COUNT = 64;
+    private static final int MAX_DEALER_BODY_BYTES = 1024;
 
     /** The commands that change nothing. A command that is not listed is closed to viewers. */
-    private static final List<String> VIEWER_COMMANDS =
-            List.of("status", "node.status", "node.placement", "accounts.list", "changes.list", "schedule.show");
+    private static final List<String> VIEWER_COMMANDS = List.of(
+            "status",
+            "node.status",
+            "node.placement",
+            "accounts.list",
+            "changes.list",
+            "schedule.show",
+            "dealer.list-counterparties");
 
     private final Session session;
     private final OperatorRelay relay;
@@ -34,11 +42,19 @@ final class OperatorRequests {
     void onChunk(Frame frame) {
         OperatorRequestDecoder request = frame.decode(new OperatorRequestDecoder());
         long queryId = request.queryId();
-        if (!session.readsAllAccounts()) {
-            session.rejectQuery(queryId, new Rejection(Reason.NOT_PERMITTED, "only an operator can run commands"));
+        String command = request.commandName();
+        boolean isDealerCommand = command.startsWith(DealerCommands.NAME_PREFIX);
+        if (!session.readsAllAccounts() && !(isDealerCommand && session.isDealer())) {
+            String detail = isDealerCommand ? "a trader cannot run " + command : "only an operator can run commands";
+            session.rejectQuery(queryId, new Rejection(Reason.NOT_PERMITTED, detail));
             return;
         }
-        String command = request.commandName();
+        if (session.isDealer()
+                && (request.last() != BooleanType.TRUE || request.bodyLength() > MAX_DEALER_BODY_BYTES)) {
+            String detail = "a dealer's command has at most " + MAX_DEALER_BODY_BYTES + " bytes of arguments";
+            session.rejectQuery(queryId, new Rejection(Reason.INVALID_ARGUMENT, detail));
+            return;
+        }
         if (session.getAccount().role() == AccountRole.VIEWER && !VIEWER_COMMANDS.contains(command)) {
             session.rejectQuery(
                     queryId,

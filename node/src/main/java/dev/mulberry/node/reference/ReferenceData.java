@@ -39,6 +39,7 @@ public final class ReferenceData {
     private NameTable<Instrument> instruments = new NameTable<>(Instrument::id, Instrument::symbol);
     private NameTable<Account> accounts = new NameTable<>(Account::id, Account::name);
     private Firms firms = Firms.EMPTY;
+    private SortedMap<Integer, DealerPermissions> permissionsByDealerFirmId = Collections.emptySortedMap();
     private boolean venueHalted;
     private boolean preOpen;
     private @Nullable ScheduleState scheduleState;
@@ -66,6 +67,7 @@ public final class ReferenceData {
         instruments = original.instruments;
         accounts = original.accounts;
         firms = original.firms;
+        permissionsByDealerFirmId = original.permissionsByDealerFirmId;
         venueHalted = original.venueHalted;
         preOpen = original.preOpen;
         scheduleState = original.scheduleState;
@@ -138,6 +140,15 @@ public final class ReferenceData {
 
     public Firms getFirms() {
         return firms;
+    }
+
+    /** Returns the permissions by dealer firm id. The map, and each value, is the same object until it changes. */
+    public SortedMap<Integer, DealerPermissions> getDealerPermissions() {
+        return permissionsByDealerFirmId;
+    }
+
+    public DealerPermissions getDealerPermissions(int dealerFirmId) {
+        return permissionsByDealerFirmId.getOrDefault(dealerFirmId, DealerPermissions.NONE);
     }
 
     /** Returns whether the whole venue refuses orders. */
@@ -279,6 +290,14 @@ public final class ReferenceData {
         ReferenceData copy = new ReferenceData(this);
         copy.accounts = accounts.withRows(changedAccounts);
         copy.firms = firms.withAccounts(copy.getAccounts());
+        return copy;
+    }
+
+    public ReferenceData withDealerPermissions(int dealerFirmId, DealerPermissions permissions) {
+        SortedMap<Integer, DealerPermissions> newPermissions = new TreeMap<>(permissionsByDealerFirmId);
+        newPermissions.put(dealerFirmId, permissions);
+        ReferenceData copy = new ReferenceData(this);
+        copy.permissionsByDealerFirmId = Collections.unmodifiableSortedMap(newPermissions);
         return copy;
     }
 

@@ -37,7 +37,8 @@ public final class Checkers {
 
     private final CommittedLogs logs = new CommittedLogs();
     private final EscrowChecker escrowChecker = new EscrowChecker(logs);
-    private final MatchingChecker matchingChecker = new MatchingChecker();
+    private final CounterpartyChecker counterpartyChecker = new CounterpartyChecker(site -> logs.isLost(site, 0));
+    private final MatchingChecker matchingChecker = new MatchingChecker(counterpartyChecker);
     private final TimestampChecker timestampChecker = new TimestampChecker();
     private final RequestChecker requestChecker = new RequestChecker(logs);
     private final AnswerChecker answerChecker = new AnswerChecker(logs);
@@ -73,6 +74,10 @@ public final class Checkers {
 
     public CommittedLogs getLogs() {
         return logs;
+    }
+
+    public CounterpartyChecker getCounterpartyChecker() {
+        return counterpartyChecker;
     }
 
     public OperatorCommands getOperatorCommands() {
@@ -233,6 +238,7 @@ public final class Checkers {
             recorder.recordOccurrence("event." + committed.event().getType(), committed);
             logs.addEvent(site, committed);
             logs.recordRulesVersion(committed, shard.getEngine().getRulesVersion());
+            counterpartyChecker.checkCommit(committed);
             matchingChecker.checkCommit(committed, shard.getEngine());
             timestampChecker.checkCommit(getViewKey(), committed, scheduler.getWallNanos());
             requestChecker.checkCommit(committed);

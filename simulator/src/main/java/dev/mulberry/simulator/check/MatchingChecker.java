@@ -38,11 +38,13 @@ final class MatchingChecker {
     private record SiteBook(int site, int instrumentId, Side orderSide) {}
 
     private static final class OrderState {
+        final int accountId;
         final Order order;
         long startNanos;
         long remaining;
 
-        OrderState(Order order) {
+        OrderState(int accountId, Order order) {
+            this.accountId = accountId;
             this.order = order;
             remaining = order.quantity();
         }
@@ -56,9 +58,17 @@ final class MatchingChecker {
     private final Set<RequestKey> postingsWithMinimum = new HashSet<>();
     private final Map<SiteBook, Long> filledQuantities = new HashMap<>();
 
+    private final CounterpartyChecker counterparties;
+
+    MatchingChecker(CounterpartyChecker counterparties) {
+        this.counterparties = counterparties;
+    }
+
     void recordRequest(TrackedRequest<?> tracked) {
         if (tracked.getRequest() instanceof Order order) {
-            orders.putIfAbsent(new RequestKey(tracked.getAccountId(), order.requestId()), new OrderState(order));
+            orders.putIfAbsent(
+                    new RequestKey(tracked.getAccountId(), order.requestId()),
+                    new OrderState(tracked.getAccountId(), order));
         }
     }
 
@@ -104,10 +114,10 @@ final class MatchingChecker {
                         entry.getKey().accountId(),
                         entry.getKey().requestId(),
                         entry.getValue().order.instrument().id()))
-                .map(entry -> entry.getValue().order)
-                .flatMap(order -> streamPostings(order, engine)
-                        .filter(posting -> computeExcess(order, order.price(), posting) >= 0)
-                        .map(posting -> order + " rests against " + posting))
+                .map(Map.Entry::getValue)
+                .flatMap(state -> streamPostings(state, engine)
+                        .filter(posting -> computeExcess(state.order, state.order.price(), posting) >= 0)
+                        .map(posting -> state.order + " rests against " + posting))
                 .findFirst();
     }
 
@@ -121,7 +131,7 @@ final class MatchingChecker {
                 || streamPeers(engine).anyMatch(peer -> engine.getRoundTripNanos(peer) > waitNanos)) {
             return;
         }
-        Optional<PostingQuota> betterPosting = streamPostings(order, engine)
+        Optional<PostingQuota> betterPosting = streamPostings(state, engine)
                 .filter(posting -> computeExcess(order, fill.event().get(EventField.PRICE), posting)
                         > posting.price() / BPS_PER_UNIT * order.priceProtectionBps())
                 .filter(posting -> isWithinReach(order, posting, engine))
@@ -149,11 +159,14 @@ final class MatchingChecker {
         return filled * Math.ceilDiv(3 * engine.getRoundTripNanos(peer), FORECAST_WINDOW_NANOS);
     }
 
-    /** Returns the active postings without a minimum on the side that {@code order} takes. */
-    private Stream<PostingQuota> streamPostings(Order order, ShardEngine engine) {
+    /** Returns the active postings without a minimum that the order may certainly trade. */
+    private Stream<PostingQuota> streamPostings(OrderState state, ShardEngine engine) {
+        Order order = state.order;
         return engine.getPostingQuotas(order.instrument().id(), 0, MAX_EXAMINED_POSTINGS).stream()
                 .filter(posting -> posting.side() != order.side()
                         && posting.state() == PostingState.ACTIVE
+                        && !counterparties.mayBeBlocked(
+                                engine.getSettings().site(), posting.accountId(), state.accountId)
                         && !postingsWithMinimum.contains(new RequestKey(posting.accountId(), posting.requestId())));
     }
 

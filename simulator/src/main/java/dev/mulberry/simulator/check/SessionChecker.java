@@ -228,6 +228,7 @@ public final class SessionChecker implements SessionListener {
         recorder.recordOccurrence("report." + report.type(), report);
         if (report.eventId().position() != LogPosition.START) {
             checkReportedEvent(report);
+            checkers.getCounterpartyChecker().checkReport(report);
         }
         addReport(report);
         reportObserver.accept(report);

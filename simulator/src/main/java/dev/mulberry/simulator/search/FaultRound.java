@@ -11,7 +11,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Some seconds of random faults under load, followed by the heal and the final verification. */
-record FaultRound(Simulation simulation, RandomWorkload workload, BackupWorkload backups, RandomChoices choices) {
+record FaultRound(
+        Simulation simulation,
+        RandomWorkload workload,
+        BackupWorkload backups,
+        CounterpartyWorkload counterparties,
+        RandomChoices choices) {
     private static final int ROUNDS_PER_CONTROL_OUTAGE = 10;
     private static final int ROUNDS_PER_SCHEDULE = 5;
     private static final int MAX_BURST_REQUEST_COUNT = 300;
@@ -39,6 +44,9 @@ record FaultRound(Simulation simulation, RandomWorkload workload, BackupWorkload
                         new ClockFaults(simulation, choices).listKinds(),
                         operatorFaults.listKinds(),
                         losesSite ? List.<FaultKind>of() : operatorFaults.listRestrictionKinds(),
+                        losesSite
+                                ? List.<FaultKind>of()
+                                : List.of(new FaultKind("block_by_default", counterparties::blockByDefault)),
                         List.of(
                                 new FaultKind("request_burst", this::sendBurst),
                                 new FaultKind("mass_cancel_flood", this::sendMassCancelFlood)))

@@ -27,6 +27,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -197,12 +198,15 @@ public record SeedRun(
         RepriceChecker repriceChecker = new RepriceChecker(simulation.getCommittedLogs());
         simulation.getClients().forEach(client -> client.queryPendingSitesOfAmends(repriceChecker));
         chooseDefaultSuspensionTimeout(simulation);
-        ReportWorkload reports = connectReportReader(simulation, new RandomChoices(simulation));
+        CounterpartyWorkload counterparties = new CounterpartyWorkload(simulation, new RandomChoices(simulation));
+        ReportWorkload reports =
+                connectReportReader(simulation, counterparties.listFirmRows(), new RandomChoices(simulation));
+        counterparties.start(workload::isRunning);
         reports.start(workload::isRunning);
         BackupWorkload backups = new BackupWorkload(simulation, seed);
         int roundCount = scheduler.getRandom().nextInt(5) == 0 ? 2 : 1;
         for (int round = 0; round < roundCount; round++) {
-            new FaultRound(simulation, workload, backups, new RandomChoices(simulation)).runRound();
+            new FaultRound(simulation, workload, backups, counterparties, new RandomChoices(simulation)).runRound();
         }
         lotSizeChecker.checkEvents(simulation.getCommittedLogs());
         minFillChecker.checkEvents(simulation.getCommittedLogs());
@@ -224,12 +228,11 @@ public record SeedRun(
     }
 
     /** The venue refuses firms and viewers while it runs the previous rules. */
-    private static ReportWorkload connectReportReader(Simulation simulation, RandomChoices choices) {
-        List<List<String>> rows = List.of(
-                List.of("dealer-1", "dealer", "", "", "", "", "", "Bank"),
-                List.of("trader-1", "trader", "", "", "", "", "", "Fund"),
-                List.of("trader-2", "trader", "", "", "", "", "", "Fund"),
-                List.of("viewer-1", "viewer", Cluster.SECRET));
+    private static ReportWorkload connectReportReader(
+            Simulation simulation, List<List<String>> firmRows, RandomChoices choices) {
+        List<List<String>> rows = Stream.concat(
+                        firmRows.stream(), Stream.of(List.of("viewer-1", "viewer", Cluster.SECRET)))
+                .toList();
         boolean hasViewer = simulation.awaitResult(simulation
                 .getOperator("a")
                 .sendCommand("accounts.define", rows)

@@ -1,0 +1,179 @@
+package dev.mulberry.simulator.check;
+
+import static dev.mulberry.simulator.runtime.Violation.require;
+
+import dev.mulberry.client.model.Book;
+import dev.mulberry.client.model.Report;
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
+import dev.mulberry.node.reference.Account;
+import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.protocol.Protocol;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Judges fills, books and reports by the commands that were sent and answered, and reads no permission from a node. No firm trades with
+ * itself, and a site that has acknowledged a block neither fills nor shows a blocked posting until an unblock may have followed.
+ */
+public final class CounterpartyChecker {
+    /** Names one permission. {@code byDealer} tells the dealer's own from the operators'. */
+    public record Pair(String dealerFirm, String clientFirm, boolean byDealer) {}
+
+    private record Level(int instrumentId, long price) {}
+
+    /** One block or unblock. Its times count the sends and answers of all attempts. */
+    private static final class Attempt {
+        final int site;
+        final boolean blocks;
+        final long sendTime;
+        long answerTime = Long.MAX_VALUE;
+        List<String> pendingSites = List.of();
+
+        Attempt(int site, boolean blocks, long sendTime) {
+            this.site = site;
+            this.blocks = blocks;
+            this.sendTime = sendTime;
+        }
+
+        boolean isInForce(int enforcingSite, long time) {
+            return answerTime <= time && !pendingSites.contains(NodeId.formatSiteName(enforcingSite));
+        }
+    }
+
+    private final Map<Pair, List<Attempt>> attemptsByPair = new HashMap<>();
+    private final Map<Level, Set<Integer>> dealerIdsByLevel = new HashMap<>();
+    private final IntPredicate wasLost;
+    private Map<Integer, String> firmsByAccountId = Map.of();
+    private boolean areFirmsInForce;
+    private long time;
+
+    /** @param wasLost tells whether a site was ever lost, so that it may lack a change that it had acknowledged */
+    CounterpartyChecker(IntPredicate wasLost) {
+        this.wasLost = wasLost;
+    }
+
+    /** Records firms that are about to be defined. */
+    public void expectFirms(Map<Integer, String> newFirmsByAccountId) {
+        firmsByAccountId = newFirmsByAccountId;
+    }
+
+    /** Records that every node enforces the firms of {@code accounts}. */
+    public void confirmFirms(List<Account> accounts) {
+        firmsByAccountId = accounts.stream()
+                .collect(Collectors.toMap(Account::id, account -> account.firm().name()));
+        areFirmsInForce = true;
+    }
+
+    /** Records a command that is sent to {@code site}, and returns the consumer of the pending sites of its success. */
+    public Consumer<List<String>> beginAttempt(int site, Pair pair, boolean blocks) {
+        Attempt attempt = new Attempt(site, blocks, ++time);
+        attemptsByPair.computeIfAbsent(pair, _ -> new ArrayList<>()).add(attempt);
+        return pendingSites -> {
+            attempt.answerTime = ++time;
+            attempt.pendingSites = pendingSites;
+        };
+    }
+
+    /** Returns the check of the book that a trader is about to read at {@code site}. */
+    public Consumer<Book> beginBookRead(int site, int traderId) {
+        long sendTime = time;
+        return book -> Stream.concat(book.bids().stream(), book.offers().stream())
+                .forEach(level -> require(
+                        !dealerIdsByLevel
+                                .getOrDefault(new Level(book.instrument().id(), level.price()), Set.of())
+                                .stream()
+                                .allMatch(dealerId -> isCertainlyBlocked(site, dealerId, traderId, sendTime)),
+                        "account %d sees %s, which only blocked dealers have posted",
+                        traderId,
+                        level));
+    }
+
+    void checkCommit(CommittedEvent committed) {
+        Event event = committed.event();
+        if (event.getType() == EventType.FILL) {
+            require(
+                    !isCertainlyBlocked(
+                            committed.id().origin(), event.getPostingAccountId(), event.getAccountId(), time),
+                    "blocked counterparties trade: %s",
+                    committed);
+        } else if (event.getType().hasField(EventField.PRICE)) {
+            dealerIdsByLevel
+                    .computeIfAbsent(
+                            new Level(event.getInstrumentId(), event.get(EventField.PRICE)), _ -> new HashSet<>())
+                    .add(event.getAccountId());
+        }
+    }
+
+    void checkReport(Report report) {
+        String expectedFirm = report.isFill() ? getFirm(report.counterpartyAccountId()) : "";
+        require(
+                report.counterpartyFirm().equals(expectedFirm) || !areFirmsInForce,
+                "%s does not name the firm '%s'",
+                report,
+                expectedFirm);
+    }
+
+    /** Returns false if {@code site} must let the two accounts trade. */
+    boolean mayBeBlocked(int site, int dealerId, int traderId) {
+        String dealerFirm = getFirm(dealerId);
+        String clientFirm = getFirm(traderId);
+        return !dealerFirm.isEmpty()
+                && (dealerFirm.equals(clientFirm)
+                        || mayBeBlocked(site, new Pair(dealerFirm, clientFirm, /* byDealer= */ true))
+                        || mayBeBlocked(site, new Pair(dealerFirm, clientFirm, /* byDealer= */ false))
+                        || mayBeBlocked(site, new Pair(dealerFirm, Protocol.ALL_FIRMS, /* byDealer= */ false)));
+    }
+
+    private boolean mayBeBlocked(int site, Pair pair) {
+        boolean isAnySiteLost = IntStream.range(0, Protocol.MAX_SITE_COUNT).anyMatch(wasLost);
+        return streamAttempts(pair, /* blocks= */ true)
+                .anyMatch(block -> isAnySiteLost
+                        || streamAttempts(pair, /* blocks= */ false)
+                                .noneMatch(unblock -> block.isInForce(unblock.site, unblock.sendTime)
+                                        && unblock.isInForce(site, time)));
+    }
+
+    private boolean isCertainlyBlocked(int site, int dealerId, int traderId, long sinceTime) {
+        String dealerFirm = getFirm(dealerId);
+        String clientFirm = getFirm(traderId);
+        if (!areFirmsInForce || dealerFirm.isEmpty()) {
+            return false;
+        }
+        Pair byOperator = new Pair(dealerFirm, clientFirm, /* byDealer= */ false);
+        return dealerFirm.equals(clientFirm)
+                || isCertainlyBlocked(site, new Pair(dealerFirm, clientFirm, /* byDealer= */ true), sinceTime)
+                || isCertainlyBlocked(site, byOperator, sinceTime)
+                || (isCertainlyBlocked(site, new Pair(dealerFirm, Protocol.ALL_FIRMS, /* byDealer= */ false), sinceTime)
+                        && streamAttempts(byOperator, /* blocks= */ false)
+                                .findAny()
+                                .isEmpty());
+    }
+
+    /** An unblock that was answered before a block was sent cannot remove it. */
+    private boolean isCertainlyBlocked(int site, Pair pair, long sinceTime) {
+        return !wasLost.test(site)
+                && streamAttempts(pair, /* blocks= */ true)
+                        .anyMatch(block -> block.isInForce(site, sinceTime)
+                                && streamAttempts(pair, /* blocks= */ false)
+                                        .allMatch(unblock -> unblock.answerTime < block.sendTime));
+    }
+
+    private Stream<Attempt> streamAttempts(Pair pair, boolean blocks) {
+        return attemptsByPair.getOrDefault(pair, List.of()).stream().filter(attempt -> attempt.blocks == blocks);
+    }
+
+    private String getFirm(int accountId) {
+        return firmsByAccountId.getOrDefault(accountId, "");
+    }
+}
