@@ -116,6 +116,7 @@ describes its own time. The [manual](../README.md#documentation) describes today
 - [The time from a restart to readiness](measurements/restart-time.md)
 - [What a shard loop spends outside the engine](measurements/shard-loop-cpu.md)
 - [The least that a request costs in the kernel](measurements/socket-floor.md)
+- [What batches of sockets gain](measurements/socket-batches.md)
 - [Scaling out on VMs](measurements/scale-out.md)
 - [Where the time goes, and how much of it is the host's](measurements/where-the-time-goes.md)
 - [What the tail at the peak is made of](measurements/tail-latency.md)

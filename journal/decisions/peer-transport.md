@@ -60,7 +60,7 @@ their codecs and write buffers, and the generator moved its progress counts off 
 
 The "after" run also had its heap on huge pages, so the parts were not measured apart. What remains is the kernel (half of
 either loop; 12.5 µs per message in C on that day's host) and BoringSSL's own cold state (12%). A record layer of our own would
-save most of the latter, and was rejected: a venue should not run cryptography that we wrote.
+save most of the latter, and was rejected: a venue should not run cryptography that we wrote. [That was later reversed](tls-records.md), with OpenSSL's cipher.
 
 ## One gateway was idle
 

@@ -35,4 +35,14 @@ keeps a key, an IV and a counter for each direction. An earlier decision rejecte
 **Rejected: finding the inbound sequence number without BoringSSL's verdict.** The first record after the handover could then be a replay of an earlier one. For the same reason the handshake's engine must consume only whole records:
 otherwise an old record could arrive as the body of a forged header, which BoringSSL would buffer without checking it.
 
+## Result
+
+| µs per request, before and after | Gateway | Generator |
+|---|---|---|
+| TLS in a profile of the full cluster, one run each | 6.1, 2.0 | 5.8, 1.8 |
+| User time of the loop in those runs | 18.2, 13.9 | 17.6, 14.1 |
+| User time with one node, one generator loop and a ninth of the peak, one run each | 13.4, 11.2 | 17.5, 14.8 |
+
+The full runs had 2.8 and 1.2 cores of steal, and the second also had [batches of sockets](../measurements/socket-batches.md) for half of the time.
+
 The [usage limit of a key](tls-key-limit.md) still closes the connection, so that one rule covers all record layers.

@@ -56,13 +56,13 @@ final class BoringSslRecordLayer implements RecordLayer {
     }
 
     @Override
-    public int decryptRecords(RecordBuffers buffers, int ciphertextLength) throws SSLException {
+    public int decryptRecords(RecordBuffers buffers, int offset, int ciphertextLength) throws SSLException {
         UnsafeBuffer input = buffers.getInput();
         SSL.bioSetByteBuffer(
-                bio, buffers.getCiphertext().addressOffset(), ciphertextLength, /* isSSLWriteSink= */ false);
+                bio, buffers.getReceived().addressOffset() + offset, ciphertextLength, /* isSSLWriteSink= */ false);
         int length = 0;
         do {
-            int result = SSL.readFromSSL(ssl, input.addressOffset() + length, input.capacity() - length);
+            int result = SSL.readFromSSL(ssl, input.addressOffset() + offset + length, ciphertextLength - length);
             if (result <= 0) {
                 int error = SSL.getError(ssl, result);
                 endOfInput = error == SSL.SSL_ERROR_ZERO_RETURN;
@@ -73,7 +73,9 @@ final class BoringSslRecordLayer implements RecordLayer {
             }
             length += result;
         } while (SSL.bioLengthByteBuffer(bio) > 0);
-        lastInputWasData = followRecords(buffers, inboundKey, ciphertextLength);
+        lastInputWasData = inboundKey != null
+                && followRecords(
+                        buffers, inboundKey, new UnsafeBuffer(buffers.getReceived(), offset, ciphertextLength));
         return length;
     }
 
@@ -97,7 +99,8 @@ final class BoringSslRecordLayer implements RecordLayer {
             consumedBytes += result;
         }
         int ciphertextLength = ciphertext.capacity() - SSL.bioLengthByteBuffer(bio);
-        hasWritten = followRecords(buffers, outboundKey, ciphertextLength);
+        hasWritten = outboundKey != null
+                && followRecords(buffers, outboundKey, new UnsafeBuffer(ciphertext, 0, ciphertextLength));
         return ciphertextLength;
     }
 
@@ -115,17 +118,14 @@ final class BoringSslRecordLayer implements RecordLayer {
         engine.release();
     }
 
-    /** Advances {@code key} past the records in the ciphertext, and returns whether the last is application data. */
-    private boolean followRecords(RecordBuffers buffers, @Nullable TrafficKey key, int ciphertextLength) {
-        if (key == null) {
-            return false;
-        }
+    /** Advances {@code key} past {@code records}, and returns whether the last is application data. */
+    private boolean followRecords(RecordBuffers buffers, TrafficKey key, UnsafeBuffer records) {
         UnsafeBuffer plaintext = buffers.getScratch();
         int length = 0;
-        for (int offset = 0; offset < ciphertextLength; ) {
-            length = key.decryptRecord(buffers, offset, plaintext, 0);
+        for (int offset = 0; offset < records.capacity(); ) {
+            length = key.decryptRecord(buffers, records, offset, plaintext, 0);
             if (length != TrafficKey.NOT_AUTHENTIC) {
-                offset += TrafficKey.readRecordLength(buffers.getCiphertext(), offset);
+                offset += TrafficKey.readRecordLength(records, offset);
             } else if (key.getSequenceNumber() < MAX_FIRST_SEQUENCE_NUMBER) {
                 key.skipRecord();
             } else {

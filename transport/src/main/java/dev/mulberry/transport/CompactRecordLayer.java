@@ -63,12 +63,12 @@ final class CompactRecordLayer implements RecordLayer {
     }
 
     @Override
-    public int decryptRecords(RecordBuffers buffers, int ciphertextLength) throws SSLException {
+    public int decryptRecords(RecordBuffers buffers, int offset, int ciphertextLength) throws SSLException {
         int inputLength = 0;
-        for (int offset = 0;
-                offset < ciphertextLength && !endOfInput;
-                offset += TrafficKey.readRecordLength(buffers.getCiphertext(), offset)) {
-            inputLength += decryptRecord(buffers, offset, inputLength);
+        for (int recordOffset = offset;
+                recordOffset < offset + ciphertextLength && !endOfInput;
+                recordOffset += TrafficKey.readRecordLength(buffers.getReceived(), recordOffset)) {
+            inputLength += decryptRecord(buffers, recordOffset, offset + inputLength);
         }
         return inputLength;
     }
@@ -99,11 +99,11 @@ final class CompactRecordLayer implements RecordLayer {
 
     /** Returns the number of application bytes that the record adds to the input at {@code inputOffset}. */
     private int decryptRecord(RecordBuffers buffers, int recordOffset, int inputOffset) throws SSLException {
-        if (buffers.getCiphertext().getByte(recordOffset) != APPLICATION_DATA) {
+        if (buffers.getReceived().getByte(recordOffset) != APPLICATION_DATA) {
             throw createFailure(UNEXPECTED_MESSAGE, "a record is not encrypted");
         }
         UnsafeBuffer input = buffers.getInput();
-        int paddedLength = inboundKey.decryptRecord(buffers, recordOffset, input, inputOffset);
+        int paddedLength = inboundKey.decryptRecord(buffers, buffers.getReceived(), recordOffset, input, inputOffset);
         if (paddedLength == TrafficKey.NOT_AUTHENTIC) {
             throw createFailure(BAD_RECORD_MAC, "a record is not authentic");
         }

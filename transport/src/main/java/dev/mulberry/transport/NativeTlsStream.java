@@ -1,6 +1,7 @@
 package dev.mulberry.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoRegistration;
@@ -61,6 +62,13 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle, S
     private boolean inputPaused;
     private boolean open = true;
 
+    // The latest event, and the range of the stream's records and then of its input in the buffers of the batch.
+    private @Nullable InputBatch inputBatch;
+    private boolean writable;
+    private boolean hasEndEvent;
+    private int batchOffset;
+    private int batchLength;
+
     /** Takes a deregistered {@code channel} and its {@code recordLayer}. */
     NativeTlsStream(EpollSocketChannel channel, RecordLayer recordLayer, IoEventLoop eventLoop, Receiver receiver) {
         this.channel = channel;
@@ -75,8 +83,7 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle, S
     TlsStream startReading(byte[] recordStart) {
         try {
             CongestionControl.selectForPath(socket);
-            buffers.getCiphertext().putBytes(0, recordStart);
-            savePartialRecord(0, recordStart.length);
+            partialRecord = recordStart.length == 0 ? null : Unpooled.wrappedBuffer(recordStart);
             Future<IoRegistration> registered = eventLoop.register(this);
             if (!registered.isSuccess()) {
                 throw new IOException("cannot register the socket", registered.cause());
@@ -96,25 +103,10 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle, S
 
     @Override
     public void handle(IoRegistration unused, IoEvent event) {
-        try {
-            EpollIoOps events = ((EpollIoEvent) event).ops();
-            boolean writable = events.contains(EpollIoOps.EPOLLOUT);
-            if (writable) {
-                transmitQueuedOutput();
-            }
-            // Any other event of a paused stream is an error or a hang-up, which only a read clears.
-            if (!inputPaused || !writable) {
-                readRecords();
-            }
-            // The events are edge-triggered. Renewing the interest makes epoll report what this read has left.
-            if (open && (unreadInput || events.contains(END_EVENTS))) {
-                updateInterest();
-            }
-        } catch (SSLException e) {
-            closeWithAlert(e);
-        } catch (IOException | RuntimeException e) {
-            closeSocket(e);
-        }
+        EpollIoOps events = ((EpollIoEvent) event).ops();
+        writable = events.contains(EpollIoOps.EPOLLOUT);
+        hasEndEvent = events.contains(END_EVENTS);
+        Objects.requireNonNull(inputBatch).addStream(this);
     }
 
     @Override
@@ -187,55 +179,99 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle, S
         return recordLayer instanceof CompactRecordLayer;
     }
 
-    /** Reads once, which bounds the input of one connection per iteration. */
-    private void readRecords() throws IOException {
-        if (!open) {
+    void setInputBatch(InputBatch inputBatch) {
+        this.inputBatch = inputBatch;
+    }
+
+    void announceInput() {
+        receiver.onInputExpected();
+    }
+
+    /** Reads once, which bounds the input of one connection per iteration, to {@code offset}. Returns the next free offset. */
+    int readRecords(int offset) {
+        batchOffset = offset;
+        batchLength = 0;
+        try {
+            if (open && writable) {
+                transmitQueuedOutput();
+            }
+            // Any other event of a paused stream is an error or a hang-up, which only a read clears.
+            if (open && (!inputPaused || !writable)) {
+                readSocket();
+            }
+            // The events are edge-triggered. Renewing the interest makes epoll report what this read has left.
+            if (open && (unreadInput || hasEndEvent)) {
+                updateInterest();
+            }
+        } catch (IOException | RuntimeException e) {
+            closeSocket(e);
+        }
+        return offset + batchLength;
+    }
+
+    void decryptRecords() {
+        if (!open || batchLength == 0) {
             return;
         }
-        UnsafeBuffer ciphertext = buffers.getCiphertext();
+        try {
+            batchLength = recordLayer.decryptRecords(buffers, batchOffset, batchLength);
+            if (recordLayer instanceof BoringSslRecordLayer library) {
+                CompactRecordLayer successor = library.findSuccessor();
+                if (successor != null) {
+                    recordLayer = successor;
+                    library.release();
+                }
+            }
+        } catch (SSLException e) {
+            closeWithAlert(e);
+        } catch (RuntimeException e) {
+            closeSocket(e);
+        }
+    }
+
+    void deliverInput() {
+        try {
+            if (open && batchLength > 0) {
+                receiver.onBytesReceived(buffers.getInput(), batchOffset, batchLength);
+            }
+            if (open && recordLayer.isEndOfInput()) {
+                close();
+            }
+        } catch (RuntimeException e) {
+            closeSocket(e);
+        }
+    }
+
+    private void readSocket() throws IOException {
+        UnsafeBuffer received = buffers.getReceived();
         int savedLength = partialRecord == null ? 0 : partialRecord.readableBytes();
-        int readLength = socket.recvAddress(ciphertext.addressOffset() + savedLength, 0, RecordBuffers.MAX_PIECE_BYTES);
+        int readLength = socket.recvAddress(
+                received.addressOffset() + batchOffset + savedLength, 0, RecordBuffers.MAX_PIECE_BYTES);
         unreadInput = readLength == RecordBuffers.MAX_PIECE_BYTES;
-        if (readLength > 0) {
-            if (partialRecord != null) {
-                ciphertext.putBytes(0, partialRecord.nioBuffer(), savedLength);
-            }
-            deliverRecords(savedLength + readLength);
-        }
-        if (readLength < 0 || (open && recordLayer.isEndOfInput())) {
+        if (readLength < 0) {
             close();
-        }
-    }
-
-    private void deliverRecords(int ciphertextLength) throws SSLException {
-        int recordsLength = measureWholeRecords(ciphertextLength);
-        savePartialRecord(recordsLength, ciphertextLength - recordsLength);
-        int length = recordsLength == 0 ? 0 : recordLayer.decryptRecords(buffers, recordsLength);
-        if (recordLayer instanceof BoringSslRecordLayer library) {
-            CompactRecordLayer successor = library.findSuccessor();
-            if (successor != null) {
-                recordLayer = successor;
-                library.release();
+        } else if (readLength > 0) {
+            if (partialRecord != null) {
+                received.putBytes(batchOffset, partialRecord.nioBuffer(), savedLength);
             }
-        }
-        if (length > 0) {
-            receiver.onBytesReceived(buffers.getInput(), 0, length);
+            batchLength = measureWholeRecords(savedLength + readLength);
+            savePartialRecord(batchOffset + batchLength, savedLength + readLength - batchLength);
         }
     }
 
-    private int measureWholeRecords(int ciphertextLength) throws SSLException {
-        int offset = 0;
-        while (ciphertextLength - offset >= RecordCipher.HEADER_BYTES) {
-            int recordLength = TrafficKey.readRecordLength(buffers.getCiphertext(), offset);
+    private int measureWholeRecords(int receivedLength) throws SSLException {
+        int length = 0;
+        while (receivedLength - length >= RecordCipher.HEADER_BYTES) {
+            int recordLength = TrafficKey.readRecordLength(buffers.getReceived(), batchOffset + length);
             if (recordLength > MAX_RECORD_BYTES) {
                 throw new SSLException("a record has " + recordLength + " bytes; the limit is " + MAX_RECORD_BYTES);
             }
-            if (recordLength > ciphertextLength - offset) {
+            if (recordLength > receivedLength - length) {
                 break;
             }
-            offset += recordLength;
+            length += recordLength;
         }
-        return offset;
+        return length;
     }
 
     private void savePartialRecord(int offset, int length) {
@@ -244,7 +280,7 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle, S
             partialRecord = null;
         }
         if (length > 0) {
-            partialRecord = copyBytes(buffers.getCiphertext(), offset, length);
+            partialRecord = copyBytes(buffers.getReceived(), offset, length);
         }
     }
 

@@ -12,8 +12,12 @@ final class RecordBuffers {
     /** Covers the overhead of a piece's records, and the start of a record that an earlier read brought. */
     private static final int SLACK_BYTES = 20 << 10;
 
+    /** A read starts at most this far into {@link #getReceived}, behind those of other streams. */
+    static final int MAX_READ_OFFSET = 16 << 10;
+
     private static final ThreadLocal<RecordBuffers> INSTANCES = ThreadLocal.withInitial(RecordBuffers::new);
 
+    private final UnsafeBuffer received = allocateBuffer();
     private final UnsafeBuffer ciphertext = allocateBuffer();
     private final UnsafeBuffer input = allocateBuffer();
     private final UnsafeBuffer scratch = allocateBuffer();
@@ -25,12 +29,17 @@ final class RecordBuffers {
         return INSTANCES.get();
     }
 
-    /** Returns the buffer of the records that were just read, or are about to be written. */
+    /** Returns the buffer of the records that the streams of an {@link InputBatch} have read. */
+    UnsafeBuffer getReceived() {
+        return received;
+    }
+
+    /** Returns the buffer of the records that are about to be written. */
     UnsafeBuffer getCiphertext() {
         return ciphertext;
     }
 
-    /** Returns the buffer of the decrypted input, which stays valid while its receiver writes to any stream. */
+    /** Returns the buffer of the decrypted input, in which each stream has the same offset as in {@link #getReceived}. */
     UnsafeBuffer getInput() {
         return input;
     }
@@ -45,6 +54,6 @@ final class RecordBuffers {
     }
 
     private static UnsafeBuffer allocateBuffer() {
-        return new UnsafeBuffer(ByteBuffer.allocateDirect(MAX_PIECE_BYTES + SLACK_BYTES));
+        return new UnsafeBuffer(ByteBuffer.allocateDirect(MAX_READ_OFFSET + MAX_PIECE_BYTES + SLACK_BYTES));
     }
 }

@@ -5,8 +5,8 @@ import org.agrona.DirectBuffer;
 
 /** Converts between one connection's bytes and TLS records, in the {@link RecordBuffers} of its thread. */
 sealed interface RecordLayer permits BoringSslRecordLayer, CompactRecordLayer {
-    /** Decrypts the whole records in the first {@code ciphertextLength} bytes of the ciphertext, and returns the input's length. */
-    int decryptRecords(RecordBuffers buffers, int ciphertextLength) throws SSLException;
+    /** Decrypts the whole records that were received at {@code offset}, and returns the length of the input, at the same offset. */
+    int decryptRecords(RecordBuffers buffers, int offset, int ciphertextLength) throws SSLException;
 
     /** Returns whether {@link #decryptRecords} has reached the peer's {@code close_notify}. */
     boolean isEndOfInput();

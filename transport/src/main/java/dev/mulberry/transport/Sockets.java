@@ -15,8 +15,13 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 public final class Sockets {
     private Sockets() {}
 
+    /** Returns the factory that the event loop of a {@link TlsStream} must use. */
     public static IoHandlerFactory createIoHandlerFactory() {
-        return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        if (!Epoll.isAvailable()) {
+            return NioIoHandler.newFactory();
+        }
+        IoHandlerFactory epoll = EpollIoHandler.newFactory();
+        return executor -> new BatchingIoHandler(epoll.newHandler(executor));
     }
 
     public static Class<? extends ServerChannel> getServerChannelType() {

@@ -10,6 +10,9 @@ public interface TlsStream {
 
     /** Receives a stream's input. */
     interface Receiver {
+        /** Called before the event loop reads a batch of streams, for the first of them. The loop's wait has ended by then. */
+        default void onInputExpected() {}
+
         /** Handles the next decrypted bytes, which are valid only during the call. An exception closes the stream. */
         void onBytesReceived(DirectBuffer buffer, int offset, int length);
 

@@ -80,11 +80,11 @@ final class TrafficKey {
     }
 
     /**
-     * Decrypts the whole record at {@code recordOffset} of the ciphertext of {@code buffers}, and returns the length of its content,
+     * Decrypts the whole record at {@code recordOffset}, and returns the length of its content,
      * its type and its padding, which is at least 1, or else {@link #NOT_AUTHENTIC}.
      */
-    int decryptRecord(RecordBuffers buffers, int recordOffset, UnsafeBuffer output, int outputOffset) {
-        UnsafeBuffer records = buffers.getCiphertext();
+    int decryptRecord(
+            RecordBuffers buffers, UnsafeBuffer records, int recordOffset, UnsafeBuffer output, int outputOffset) {
         int recordLength = readRecordLength(records, recordOffset);
         int length = recordLength - HEADER_BYTES - TAG_BYTES;
         if (length <= 0) {

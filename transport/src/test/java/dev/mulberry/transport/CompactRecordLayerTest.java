@@ -190,14 +190,16 @@ class CompactRecordLayerTest {
     private byte[] decryptInput() throws SSLException {
         int length = ciphertextLength;
         ciphertextLength = 0;
-        byte[] input = new byte[layer.decryptRecords(buffers, length)];
+        buffers.getReceived().putBytes(0, buffers.getCiphertext(), 0, length);
+        byte[] input = new byte[layer.decryptRecords(buffers, 0, length)];
         buffers.getInput().getBytes(0, input);
         return input;
     }
 
     /** Returns the content and its type. */
     private byte[] decryptOutput(TrafficKey key, int recordOffset) {
-        byte[] plaintext = new byte[key.decryptRecord(buffers, recordOffset, buffers.getScratch(), 0)];
+        byte[] plaintext =
+                new byte[key.decryptRecord(buffers, buffers.getCiphertext(), recordOffset, buffers.getScratch(), 0)];
         buffers.getScratch().getBytes(0, plaintext);
         return plaintext;
     }

@@ -25,7 +25,7 @@ class OpenSslPeerTest {
     @BeforeEach
     void connectPeer() throws Exception {
         assumeTrue(Files.isExecutable(OPENSSL) && HandshakeHandler.hasCompactRecordLayer());
-        endpoint = new StreamEndpoint(/* isNative= */ true);
+        endpoint = new StreamEndpoint(/* isNative= */ true, /* sharedLoop= */ null);
         peer = new ProcessBuilder(
                         OPENSSL.toString(),
                         "s_client",

@@ -36,16 +36,18 @@ class StreamEndpoint {
     final CompletableFuture<Optional<Throwable>> closeCause = new CompletableFuture<>();
     final IoEventLoop streamLoop;
     TlsStream stream;
+    volatile Runnable inputAction = () -> {};
 
     private final CompletableFuture<TlsStream> opened = new CompletableFuture<>();
     private final IoEventLoopGroup threads;
     private final boolean isNative;
 
-    StreamEndpoint(boolean isNative) throws Exception {
+    /** @param sharedLoop the loop of another endpoint, or null */
+    StreamEndpoint(boolean isNative, IoEventLoop sharedLoop) throws Exception {
         this.isNative = isNative;
         threads = new MultiThreadIoEventLoopGroup(
                 2, isNative ? Sockets.createIoHandlerFactory() : NioIoHandler.newFactory());
-        streamLoop = threads.next();
+        streamLoop = sharedLoop == null ? threads.next() : sharedLoop;
     }
 
     /** Returns the port. */
@@ -122,6 +124,7 @@ class StreamEndpoint {
             @Override
             public void onBytesReceived(DirectBuffer buffer, int offset, int length) {
                 IntStream.range(offset, offset + length).forEach(index -> received.add(buffer.getByte(index)));
+                inputAction.run();
             }
 
             @Override

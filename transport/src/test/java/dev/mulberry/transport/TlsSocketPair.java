@@ -2,6 +2,7 @@ package dev.mulberry.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.IoEventLoop;
 import io.netty.handler.ssl.SslProvider;
 import java.io.ByteArrayOutputStream;
 import java.io.FilterOutputStream;
@@ -30,9 +31,13 @@ final class TlsSocketPair extends StreamEndpoint {
     final CapturingSocket plainPeer = new CapturingSocket();
     final SSLSocket peer;
 
-    /** Connects, and exchanges the bytes after which a native stream has its final record layer. */
     TlsSocketPair(Transport transport) throws Exception {
-        super(transport != Transport.NIO && transport != Transport.NIO_WITH_JDK_TLS);
+        this(transport, /* sharedLoop= */ null);
+    }
+
+    /** Connects, and exchanges the bytes after which a native stream has its final record layer. */
+    TlsSocketPair(Transport transport, IoEventLoop sharedLoop) throws Exception {
+        super(transport != Transport.NIO && transport != Transport.NIO_WITH_JDK_TLS, sharedLoop);
         if (transport == Transport.NATIVE_CLIENT) {
             acceptStream();
         } else {

@@ -42,6 +42,11 @@ abstract class LoopConnection implements TlsStream.Receiver {
     abstract void detachFromLoop();
 
     @Override
+    public final void onInputExpected() {
+        thread.beginInput();
+    }
+
+    @Override
     public final void onBytesReceived(DirectBuffer buffer, int offset, int length) {
         try {
             if (thread.beginInput()) {
