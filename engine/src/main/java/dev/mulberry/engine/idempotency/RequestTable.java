@@ -194,17 +194,20 @@ public final class RequestTable {
         return entries.getCount();
     }
 
-    public void prefetchAccount(int accountId, CacheLineLoader loader) {
-        loader.addLine(accounts.getAddress(accountId));
-    }
-
-    /** Adds the accounts of the entries that the next {@code requestCount} requests will evict. */
-    public void prefetchEvictions(int requestCount, CacheLineLoader loader) {
-        if (requestCount > 0 && isEvictionDue()) {
-            for (int index = 0; index < requestCount * EVICTIONS_PER_APPEND; index++) {
-                prefetchAccount(RequestRows.unpackAccountId(entries.getFirstKeyAt(index)), loader);
-            }
+    /**
+     * Adds what new requests of the first {@code requestCount} accounts will read and write, including the entries that they evict.
+     * It overwrites the following elements of {@code accountIds}, as far as they exist.
+     */
+    public void prefetchRequests(int[] accountIds, int requestCount, CacheLineLoader loader) {
+        int evictionCount =
+                isEvictionDue() ? Math.min(requestCount * EVICTIONS_PER_APPEND, accountIds.length - requestCount) : 0;
+        for (int index = 0; index < evictionCount; index++) {
+            accountIds[requestCount + index] = RequestRows.unpackAccountId(entries.getFirstKeyAt(index));
         }
+        for (int index = 0; index < requestCount + evictionCount; index++) {
+            loader.addLine(accounts.getAddress(accountIds[index]));
+        }
+        meter.loadRequestCounts(accountIds, requestCount + evictionCount, loader);
     }
 
     public long findFirstEventIndex(int accountId, long requestId, int instrumentId) {

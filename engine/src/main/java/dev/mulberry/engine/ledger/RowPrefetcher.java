@@ -6,7 +6,7 @@ import dev.mulberry.engine.idempotency.RequestTable;
 import dev.mulberry.engine.state.CacheLineLoader;
 import dev.mulberry.engine.state.KeyedRows;
 import dev.mulberry.engine.state.RequestRows;
-import dev.mulberry.engine.state.StateStore;
+import dev.mulberry.engine.state.PoolPrefetcher;
 import dev.mulberry.engine.state.SumTrees;
 
 /**
@@ -58,17 +58,18 @@ public final class RowPrefetcher {
 
     private final Lookups postingLookups = new Lookups();
     private final Lookups bookLookups = new Lookups();
-    private final StateStore store;
+    private final PoolPrefetcher pools;
     private final CacheLineLoader loader;
     private final Postings postings;
     private final SumTrees trees;
     private final Books books;
     private final RequestTable requests;
+    private final int[] requestAccountIds = new int[3 * CAPACITY];
     private int requestCount;
 
     public RowPrefetcher(ShardState state) {
-        store = state.store();
-        loader = store.getLoader();
+        pools = state.store().getPoolPrefetcher();
+        loader = state.store().getLoader();
         postings = state.postings();
         trees = postings.getTrees();
         books = state.books();
@@ -80,8 +81,8 @@ public final class RowPrefetcher {
     }
 
     public void addRequest(int accountId) {
-        requests.prefetchAccount(accountId, loader);
-        requestCount++;
+        requestAccountIds[requestCount] = accountId;
+        requestCount = Math.min(requestCount + 1, CAPACITY - 1);
     }
 
     public void addPosting(int accountId, long requestId, int instrumentId, int access) {
@@ -100,10 +101,12 @@ public final class RowPrefetcher {
 
     public void loadRows() {
         if (getLookupCount() >= MIN_LOOKUPS_FOR_POOLS) {
-            store.prefetchPools();
+            pools.addFreeRows(loader);
         }
-        requests.prefetchEvictions(requestCount, loader);
-        requestCount = 0;
+        if (requestCount > 0) {
+            requests.prefetchRequests(requestAccountIds, requestCount, loader);
+            requestCount = 0;
+        }
         loader.loadLines();
         for (int index = 0; index < postingLookups.count; index++) {
             postingLookups.positions[index] = postings.getChain(postingLookups.positions[index]);

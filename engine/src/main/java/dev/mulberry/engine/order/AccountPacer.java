@@ -2,7 +2,6 @@ package dev.mulberry.engine.order;
 
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.site.ShardClock;
-import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.Table;
 
 /**
@@ -19,17 +18,17 @@ final class AccountPacer {
     private final Table virtualNanos;
 
     /** Saves reading an account's row while no clock is ahead. */
-    private final Scalar maxVirtualNanos;
+    private long maxVirtualNanos;
 
     AccountPacer(ShardState state) {
         clock = state.clock();
         virtualNanos = state.store().createTable("accountPacer.virtualNanos", 1);
-        maxVirtualNanos = state.store().createScalar("accountPacer.maxVirtualNanos");
+        state.store().addScalar("accountPacer.maxVirtualNanos", () -> maxVirtualNanos, value -> maxVirtualNanos = value);
     }
 
     boolean isThrottled(int accountId) {
         long limitNanos = clock.getShardTimeNanos() + MAX_BURST_NANOS;
-        return maxVirtualNanos.get() > limitNanos && virtualNanos.get(accountId, 0) > limitNanos;
+        return maxVirtualNanos > limitNanos && virtualNanos.get(accountId, 0) > limitNanos;
     }
 
     /** Returns how far the account's clock is ahead, in whole milliseconds so that timers share entries. */
@@ -42,6 +41,6 @@ final class AccountPacer {
     void chargeRows(int accountId, long rowCount) {
         long nanos = Math.max(virtualNanos.get(accountId, 0), clock.getShardTimeNanos()) + rowCount * NANOS_PER_ROW;
         virtualNanos.set(accountId, 0, nanos);
-        maxVirtualNanos.set(Math.max(maxVirtualNanos.get(), nanos));
+        maxVirtualNanos = Math.max(maxVirtualNanos, nanos);
     }
 }

@@ -197,10 +197,7 @@ public final class RequestIntake {
 
     /** Returns whether a cancel or a close has yet to be logged. Nothing may fill until it is. */
     public boolean hasDeferredCancel() {
-        return scheduler.getDeferredCancels().getCount() > 0
-                || scheduler.getOperatorWithdrawals().hasUnloggedClose()
-                || scheduler.getCloses().hasDueEvent()
-                || scheduler.getOperatorCutoffs().hasReview();
+        return scheduler.hasDeferredCancel();
     }
 
     /** Runs the close, the review of an operator's cut-off or the oldest deferred cancel. The shard must be able to append events. */

@@ -33,6 +33,7 @@ import dev.mulberry.engine.report.OpenRequests;
 import dev.mulberry.engine.report.OperatorCancels;
 import dev.mulberry.engine.state.RowPool;
 import dev.mulberry.engine.state.RowScan;
+import dev.mulberry.engine.state.WorkSignal;
 import java.util.function.IntConsumer;
 
 /**
@@ -68,6 +69,7 @@ public final class RequestScheduler {
     private final RowScan postingScan;
     private final RowScan pendingScan;
     private final RowScan bookScan;
+    private final WorkSignal rareWorkSignal;
     private long scannedTransitionCount;
 
     /** 1 if the sweep had the last scan step. It alternates with the scans, because an account can keep it busy. */
@@ -81,6 +83,7 @@ public final class RequestScheduler {
         pending = state.pending();
         this.orders = orders;
         this.log = log;
+        rareWorkSignal = state.store().createWorkSignal();
         maintenance = new PostingMaintenance(state, log, mover);
         cancels = new Cancels(state, log, orders, maintenance::reportInDoubtQuota, this::targetsRemoteOrder);
         rules3MassCancels = new Rules3MassCancels(state, log, orders, cancels);
@@ -112,6 +115,8 @@ public final class RequestScheduler {
                         "lifecycle.scannedTransitionCount",
                         () -> scannedTransitionCount,
                         value -> scannedTransitionCount = value);
+        // Later queues must not raise rareWorkSignal.
+        state.store().createWorkSignal();
     }
 
     /** Returns whether the request is an order that waits here, or a posting that no cancel has stopped here. */
@@ -166,6 +171,17 @@ public final class RequestScheduler {
 
     /** Sees every imported event after the ledger has applied it. Orders are not in the ledger. */
     public void onImportedEvent(int origin, Event event) {
+        EventType type = event.getType();
+        if (origin != state.getLocalSite()
+                && (type == EventType.FILL || type == EventType.IMPORTED || type == EventType.REPRICED)) {
+            // Six in seven events, which concern no withdrawal or cancel.
+            remoteOrders.onImportedEvent(origin, event);
+        } else {
+            onOtherImportedEvent(origin, event);
+        }
+    }
+
+    private void onOtherImportedEvent(int origin, Event event) {
         applyImportedWithdrawals(origin, event);
         closes.onImportedEvent(origin, event);
         operatorCutoffs.onImportedEvent(origin, event);
@@ -230,9 +246,14 @@ public final class RequestScheduler {
         sweep.startSweep(Withdrawals.ALL_ACCOUNTS);
     }
 
+    /** Returns whether a cancel or a close has yet to be logged. */
+    boolean hasDeferredCancel() {
+        return (mayHaveRareWork() && hasQueuedCancel()) || closes.hasDueEvent();
+    }
+
     /** Returns whether {@link #runUrgentStep} has work. */
     public boolean hasUrgentWork() {
-        return rules3MassCancels.hasJob() || postings.hasQueuedReview() || pending.hasQueuedReview();
+        return (mayHaveRareWork() && rules3MassCancels.hasJob()) || postings.hasQueuedReview() || pending.hasQueuedReview();
     }
 
     public void runUrgentStep() {
@@ -247,7 +268,7 @@ public final class RequestScheduler {
 
     /** Returns the shard time from which {@link #runScanStep} has work. */
     public long getNextScanNanos() {
-        return Math.min(sweep.getNextStepNanos(), getNextShardScanNanos());
+        return Math.min(mayHaveRareWork() ? sweep.getNextStepNanos() : Long.MAX_VALUE, getNextShardScanNanos());
     }
 
     public void runScanStep() {
@@ -261,12 +282,39 @@ public final class RequestScheduler {
         }
     }
 
-    private long getNextShardScanNanos() {
-        boolean scanning = postingScan.isActive()
+    /** Each entry and command asks for this work, and would otherwise load about 20 objects to find none. */
+    private boolean mayHaveRareWork() {
+        if (!rareWorkSignal.isRaised()) {
+            assert !hasRareWork() : "work has arrived without raising rareWorkSignal";
+            return false;
+        }
+        if (!hasRareWork()) {
+            rareWorkSignal.clear();
+        }
+        return true;
+    }
+
+    private boolean hasRareWork() {
+        return hasQueuedCancel()
+                || rules3MassCancels.hasJob()
+                || sweep.getNextStepNanos() != Long.MAX_VALUE
+                || hasHeldPostings()
+                || hasActiveScan();
+    }
+
+    private boolean hasQueuedCancel() {
+        return deferredCancels.getCount() > 0 || operatorWithdrawals.hasUnloggedClose() || operatorCutoffs.hasReview();
+    }
+
+    private boolean hasActiveScan() {
+        return postingScan.isActive()
                 || pendingScan.isActive()
                 || bookScan.isActive()
                 || remoteOrders.getScan().isActive();
-        return scanning || hasUnscannedTransition()
+    }
+
+    private long getNextShardScanNanos() {
+        return (mayHaveRareWork() && hasActiveScan()) || hasUnscannedTransition()
                 ? 0
                 : Math.min(maintenance.getNextScanNanos(), state.requests().getIdleEvictionNanos());
     }

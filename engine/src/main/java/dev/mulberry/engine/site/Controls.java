@@ -25,6 +25,11 @@ public final class Controls {
     private final IntMap disabledAccounts;
     private final IntMap disconnectTimeoutsMillis;
     private final SmallTable policyValues;
+
+    // Derived from policyValues, because every order reads them.
+    private PolicyKind policyKind = PolicySettings.DEFAULT.policy();
+    private int disabledFeatures;
+
     private int rulesVersion;
     private int closeCount;
     private int resumeCount;
@@ -46,6 +51,7 @@ public final class Controls {
         store.addScalar(
                 "controls.postingCloseCount", () -> postingCloseCount, value -> postingCloseCount = (int) value);
         store.addScalar("controls.resumeCount", () -> resumeCount, value -> resumeCount = (int) value);
+        store.addRestoreListener(this::loadPolicyValues);
         setPolicySettings(PolicySettings.DEFAULT);
     }
 
@@ -160,11 +166,11 @@ public final class Controls {
     }
 
     public PolicyKind getPolicyKind() {
-        return PolicyKind.get((short) policyValues.get(POLICY, 0));
+        return policyKind;
     }
 
     public int getDisabledFeatures() {
-        return (int) policyValues.get(DISABLED_FEATURES, 0);
+        return disabledFeatures;
     }
 
     public int getParkPercent() {
@@ -184,5 +190,11 @@ public final class Controls {
         policyValues.set(DISABLED_FEATURES, 0, settings.disabledFeatures());
         policyValues.set(PARK_PERCENT, 0, Math.clamp(settings.parkPercent(), 0, 100));
         policyValues.set(PARK_IDLE_MILLIS, 0, Math.max(1, settings.parkIdleMillis()));
+        loadPolicyValues();
+    }
+
+    private void loadPolicyValues() {
+        policyKind = PolicyKind.get((short) policyValues.get(POLICY, 0));
+        disabledFeatures = (int) policyValues.get(DISABLED_FEATURES, 0);
     }
 }

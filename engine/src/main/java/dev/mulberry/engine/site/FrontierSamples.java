@@ -1,7 +1,6 @@
 package dev.mulberry.engine.site;
 
 import dev.mulberry.clock.HybridTimestamp;
-import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.SmallTable;
 import dev.mulberry.engine.state.StateStore;
 
@@ -25,14 +24,17 @@ public final class FrontierSamples {
     private final int localSite;
     private final boolean needsConfirmation;
     private final SmallTable samples;
-    private final Scalar sampleCount;
+    private int sampleCount;
     /** The frontier of the next sample, or 0. It is stable once the local log is confirmed through {@link #pendingIndex}. */
-    private final Scalar pendingFrontier;
+    private long pendingFrontier;
 
-    private final Scalar pendingIndex;
+    private long pendingIndex;
 
     /** The wall time of the previous entry, by which everything that this shard knows had happened. */
-    private final Scalar previousWallNanos;
+    private long previousWallNanos;
+
+    /** Derived from the last sample, because every entry reads it. */
+    private long lastStableSince;
 
     public FrontierSamples(
             StateStore store, ShardClock clock, OriginLogs logs, Membership membership, int localSite, int siteCount) {
@@ -42,10 +44,11 @@ public final class FrontierSamples {
         this.localSite = localSite;
         needsConfirmation = siteCount > 1;
         samples = store.createSmallTable("frontierSamples.samples", MAX_SAMPLE_COUNT, 2);
-        sampleCount = store.createScalar("frontierSamples.sampleCount");
-        pendingFrontier = store.createScalar("frontierSamples.pendingFrontier");
-        pendingIndex = store.createScalar("frontierSamples.pendingIndex");
-        previousWallNanos = store.createScalar("frontierSamples.previousWallNanos");
+        store.addScalar("frontierSamples.sampleCount", () -> sampleCount, value -> sampleCount = (int) value);
+        store.addScalar("frontierSamples.pendingFrontier", () -> pendingFrontier, value -> pendingFrontier = value);
+        store.addScalar("frontierSamples.pendingIndex", () -> pendingIndex, value -> pendingIndex = value);
+        store.addScalar("frontierSamples.previousWallNanos", () -> previousWallNanos, value -> previousWallNanos = value);
+        store.addRestoreListener(() -> lastStableSince = samples.get(Math.max(0, sampleCount - 1), STABLE_SINCE));
     }
 
     /** Runs at the start of each entry. Without it, the last events before an idle period would age only from its end. */
@@ -53,16 +56,16 @@ public final class FrontierSamples {
         if (rulesVersion < IDLE_SAMPLE_RULES_VERSION) {
             return;
         }
-        int count = (int) sampleCount.get();
+        int count = sampleCount;
         if (clock.getWallNanos() - clock.getLastTimestamp() >= SAMPLE_INTERVAL_NANOS
-                && previousWallNanos.get() != HybridTimestamp.UNSTAMPED
-                && pendingFrontier.get() == 0
+                && previousWallNanos != HybridTimestamp.UNSTAMPED
+                && pendingFrontier == 0
                 && isConfirmed(logs.getLastIndex(localSite))
                 && count > 0
                 && membership.computeFrontier() > samples.get(count - 1, FRONTIER)) {
-            appendSample(Math.max(clock.getLastTimestamp(), previousWallNanos.get()), membership.computeFrontier());
+            appendSample(Math.max(clock.getLastTimestamp(), previousWallNanos), membership.computeFrontier());
         }
-        previousWallNanos.set(clock.getWallNanos());
+        previousWallNanos = clock.getWallNanos();
     }
 
     /** Runs at the end of each entry. */
@@ -70,25 +73,23 @@ public final class FrontierSamples {
         if (rulesVersion < FIRST_RULES_VERSION) {
             return;
         }
-        int count = (int) sampleCount.get();
-        if (pendingFrontier.get() == 0
-                && (count == 0
-                        || clock.getLastTimestamp() - samples.get(count - 1, STABLE_SINCE) >= SAMPLE_INTERVAL_NANOS)) {
-            pendingFrontier.set(Math.max(1, membership.computeFrontier()));
-            pendingIndex.set(logs.getLastIndex(localSite));
+        if (pendingFrontier == 0
+                && (sampleCount == 0 || clock.getLastTimestamp() - lastStableSince >= SAMPLE_INTERVAL_NANOS)) {
+            pendingFrontier = Math.max(1, membership.computeFrontier());
+            pendingIndex = logs.getLastIndex(localSite);
         }
-        if (pendingFrontier.get() != 0 && isConfirmed(pendingIndex.get())) {
-            appendSample(clock.getLastTimestamp(), pendingFrontier.get());
-            pendingFrontier.set(0);
+        if (pendingFrontier != 0 && isConfirmed(pendingIndex)) {
+            appendSample(clock.getLastTimestamp(), pendingFrontier);
+            pendingFrontier = 0;
         }
     }
 
     /** Returns a timestamp through which the history was stable at {@code timestamp}. Events before the first sample count as stable at once. */
     public long findFrontierAt(long timestamp) {
-        if (sampleCount.get() == 0) {
+        if (sampleCount == 0) {
             return timestamp;
         }
-        int row = (int) sampleCount.get() - 1;
+        int row = sampleCount - 1;
         while (row > 0 && samples.get(row, STABLE_SINCE) > timestamp) {
             row--;
         }
@@ -100,7 +101,7 @@ public final class FrontierSamples {
     }
 
     private void appendSample(long stableSince, long frontier) {
-        int count = (int) sampleCount.get();
+        int count = sampleCount;
         if (count == MAX_SAMPLE_COUNT) {
             count--;
             for (int row = findDensestRow(); row < count; row++) {
@@ -108,7 +109,8 @@ public final class FrontierSamples {
             }
         }
         setSample(count, stableSince, frontier);
-        sampleCount.set(count + 1L);
+        sampleCount = count + 1;
+        lastStableSince = stableSince;
     }
 
     /** Returns the inner row whose removal leaves the smallest gap in proportion to its age. */

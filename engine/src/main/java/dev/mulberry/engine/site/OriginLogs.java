@@ -6,7 +6,6 @@ import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.state.RowLayout;
-import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.SmallTable;
 import dev.mulberry.engine.state.StateStore;
 
@@ -22,11 +21,11 @@ public final class OriginLogs {
     private final int localSite;
 
     /** From the peers' heartbeats. No event acknowledges the last IMPORTED events of an idle venue. */
-    private final Scalar reportedConfirmedIndex;
+    private long reportedConfirmedIndex;
 
     public OriginLogs(StateStore store, int localSite) {
         table = store.createSmallTable("originLogs.table", MAX_SITE_COUNT, LAYOUT.getWidth());
-        reportedConfirmedIndex = store.createScalar("originLogs.reportedConfirmedIndex");
+        store.addScalar("originLogs.reportedConfirmedIndex", () -> reportedConfirmedIndex, value -> reportedConfirmedIndex = value);
         this.localSite = localSite;
     }
 
@@ -53,11 +52,11 @@ public final class OriginLogs {
         long acknowledgedIndex = Math.max(
                 getImportedIndex(Sites.getFirstPeer(origin), origin),
                 getImportedIndex(Sites.getSecondPeer(origin), origin));
-        return Math.max(acknowledgedIndex, reportedConfirmedIndex.get());
+        return Math.max(acknowledgedIndex, reportedConfirmedIndex);
     }
 
     public void raiseConfirmedIndex(long index) {
-        reportedConfirmedIndex.set(Math.clamp(index, reportedConfirmedIndex.get(), getLastIndex(localSite)));
+        reportedConfirmedIndex = Math.clamp(index, reportedConfirmedIndex, getLastIndex(localSite));
     }
 
     /** Returns the set of sites that are known to have applied an event, this one included. */

@@ -23,7 +23,19 @@ final class AccountCounts {
     }
 
     int getCount(int accountId) {
+        return getCount(countsByAccount, accountId);
+    }
+
+    int sumCounts(int[] accountIds, int accountCount) {
         int[] counts = countsByAccount;
+        int sum = 0;
+        for (int index = 0; index < accountCount; index++) {
+            sum += getCount(counts, accountIds[index]);
+        }
+        return sum;
+    }
+
+    private static int getCount(int[] counts, int accountId) {
         return (accountId & ACCOUNT_MASK) < counts.length ? counts[accountId & ACCOUNT_MASK] : 0;
     }
 }

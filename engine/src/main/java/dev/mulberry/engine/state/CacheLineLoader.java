@@ -28,6 +28,11 @@ public final class CacheLineLoader {
         }
     }
 
+    /** Keeps the compiler from removing the reads that produced {@code value}. */
+    void consumeValue(int value) {
+        checksum = value;
+    }
+
     /** Reads the lines that were added since the last call. */
     public void loadLines() {
         long sum = 0;

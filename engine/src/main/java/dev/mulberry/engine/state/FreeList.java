@@ -20,8 +20,9 @@ abstract class FreeList {
 
     private static final int NEXT_RELEASED_LINK = 1;
 
+    protected final Table table;
+
     private final StateStore store;
-    private final Table table;
     private final Table pages;
     private final int pageShift;
     private final int rowStride;
@@ -60,7 +61,7 @@ abstract class FreeList {
     abstract boolean isAllocatable(int row);
 
     /** Returns a row that may still have its earlier content. */
-    final int allocateRow() {
+    final int takeRow() {
         if (firstFreeRow == NO_ROW && firstReleasedLink != 0) {
             reuseReleasedPage();
         }
@@ -77,7 +78,7 @@ abstract class FreeList {
         return row;
     }
 
-    final void freeRow(int row) {
+    final void returnRow(int row) {
         linkRow(row);
         countFreeRow(row);
     }
@@ -87,7 +88,7 @@ abstract class FreeList {
     }
 
     /** Returns the number of free rows that take memory. */
-    final int getFreeCount() {
+    public final int getFreeCount() {
         return freeCount;
     }
 

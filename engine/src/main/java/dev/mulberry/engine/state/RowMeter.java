@@ -59,6 +59,11 @@ public final class RowMeter {
         requestCounts.addCount(accountId, delta);
     }
 
+    /** Loads the request counts of the first {@code count} accounts, with overlapping misses. */
+    public void loadRequestCounts(int[] accountIds, int count, CacheLineLoader loader) {
+        loader.consumeValue(requestCounts.sumCounts(accountIds, count));
+    }
+
     /** Counts the rows that a snapshot has restored. */
     public void countRestoredRows() {
         restoreListener.run();

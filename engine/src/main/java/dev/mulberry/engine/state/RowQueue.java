@@ -7,11 +7,13 @@ public final class RowQueue extends RowPool {
     private static final int NEXT = 0;
     private static final int FIRST_VALUE = 1;
 
+    private final WorkSignal workSignal;
     private int head;
     private int tail;
 
     public RowQueue(StateStore store, String name, int width) {
         super(store, name, FIRST_VALUE + width);
+        workSignal = store.getWorkSignal();
         store.addScalar(name + ".head", () -> head, value -> head = (int) value);
         store.addScalar(name + ".tail", () -> tail, value -> tail = (int) value);
     }
@@ -34,6 +36,7 @@ public final class RowQueue extends RowPool {
         Cells.set(table.getWritableAddress(row), FIRST_VALUE, firstValue);
         if (isEmpty()) {
             head = row;
+            workSignal.raise();
         } else {
             Cells.set(table.getWritableAddress(tail), NEXT, row);
         }

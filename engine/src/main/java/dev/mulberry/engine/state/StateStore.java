@@ -3,7 +3,6 @@ package dev.mulberry.engine.state;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +31,9 @@ public final class StateStore {
     private final RowMeter rowMeter = new RowMeter();
     private final PageArena arena = new PageArena();
     private final CacheLineLoader loader = new CacheLineLoader();
+    private final PoolPrefetcher poolPrefetcher = new PoolPrefetcher();
     private final List<FreeList> freeLists = new ArrayList<>();
-    private RowPool[] pools = {};
+    private WorkSignal workSignal = new WorkSignal();
     private boolean pageReleaseRequested;
 
     record ScalarAccessor(LongSupplier getter, LongConsumer setter) {}
@@ -46,6 +46,17 @@ public final class StateStore {
 
     public CacheLineLoader getLoader() {
         return loader;
+    }
+
+    /** Returns the signal of all queues and scans that are created from now until the next call. */
+    public WorkSignal createWorkSignal() {
+        workSignal = new WorkSignal();
+        addRestoreListener(workSignal::raise);
+        return workSignal;
+    }
+
+    WorkSignal getWorkSignal() {
+        return workSignal;
     }
 
     public Table createTable(String name, int width) {
@@ -107,11 +118,8 @@ public final class StateStore {
         }
     }
 
-    /** Adds to the loader the rows that each pool and queue will use next. The loop also loads those objects, with overlapping misses. */
-    public void prefetchPools() {
-        for (RowPool pool : pools) {
-            loader.addLine(pool.getFreeRowAddress());
-        }
+    public PoolPrefetcher getPoolPrefetcher() {
+        return poolPrefetcher;
     }
 
     /** Derives the counts of rows after {@link #restore} and any conversion of an older format. */
@@ -134,11 +142,6 @@ public final class StateStore {
 
     void addFreeList(FreeList freeList) {
         freeLists.add(freeList);
-    }
-
-    void addPool(RowPool pool) {
-        pools = Arrays.copyOf(pools, pools.length + 1);
-        pools[pools.length - 1] = pool;
     }
 
     /** Creates a table that is not part of the state. */

@@ -328,14 +328,14 @@ final class TreeNodes {
     }
 
     int allocateNode(int height) {
-        int node = freeNodes.allocateRow();
+        int node = freeNodes.takeRow();
         setHeight(node, height);
         return node;
     }
 
     /** Frees an empty node. */
     void freeNode(int node) {
-        freeNodes.freeRow(node);
+        freeNodes.returnRow(node);
     }
 
     private static int findIndex(long order, int entry) {
@@ -372,7 +372,7 @@ final class TreeNodes {
 
     private final class FreeNodes extends FreeList {
         FreeNodes(StateStore store, String name) {
-            super(store, name, "firstFreeNode", table, /* rowStride= */ 1 << SLOT_BITS);
+            super(store, name, "firstFreeNode", TreeNodes.this.table, /* rowStride= */ 1 << SLOT_BITS);
         }
 
         @Override
