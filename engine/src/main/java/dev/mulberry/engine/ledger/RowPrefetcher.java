@@ -5,8 +5,8 @@ import static dev.mulberry.engine.state.Table.NO_ROW;
 import dev.mulberry.engine.idempotency.RequestTable;
 import dev.mulberry.engine.state.CacheLineLoader;
 import dev.mulberry.engine.state.KeyedRows;
-import dev.mulberry.engine.state.RequestRows;
 import dev.mulberry.engine.state.PoolPrefetcher;
+import dev.mulberry.engine.state.RequestRows;
 import dev.mulberry.engine.state.SumTrees;
 
 /**

@@ -23,7 +23,8 @@ final class AccountPacer {
     AccountPacer(ShardState state) {
         clock = state.clock();
         virtualNanos = state.store().createTable("accountPacer.virtualNanos", 1);
-        state.store().addScalar("accountPacer.maxVirtualNanos", () -> maxVirtualNanos, value -> maxVirtualNanos = value);
+        state.store()
+                .addScalar("accountPacer.maxVirtualNanos", () -> maxVirtualNanos, value -> maxVirtualNanos = value);
     }
 
     boolean isThrottled(int accountId) {

@@ -253,7 +253,9 @@ public final class RequestScheduler {
 
     /** Returns whether {@link #runUrgentStep} has work. */
     public boolean hasUrgentWork() {
-        return (mayHaveRareWork() && rules3MassCancels.hasJob()) || postings.hasQueuedReview() || pending.hasQueuedReview();
+        return (mayHaveRareWork() && rules3MassCancels.hasJob())
+                || postings.hasQueuedReview()
+                || pending.hasQueuedReview();
     }
 
     public void runUrgentStep() {

@@ -47,7 +47,8 @@ public final class FrontierSamples {
         store.addScalar("frontierSamples.sampleCount", () -> sampleCount, value -> sampleCount = (int) value);
         store.addScalar("frontierSamples.pendingFrontier", () -> pendingFrontier, value -> pendingFrontier = value);
         store.addScalar("frontierSamples.pendingIndex", () -> pendingIndex, value -> pendingIndex = value);
-        store.addScalar("frontierSamples.previousWallNanos", () -> previousWallNanos, value -> previousWallNanos = value);
+        store.addScalar(
+                "frontierSamples.previousWallNanos", () -> previousWallNanos, value -> previousWallNanos = value);
         store.addRestoreListener(() -> lastStableSince = samples.get(Math.max(0, sampleCount - 1), STABLE_SINCE));
     }
 

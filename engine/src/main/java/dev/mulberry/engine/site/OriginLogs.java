@@ -25,7 +25,10 @@ public final class OriginLogs {
 
     public OriginLogs(StateStore store, int localSite) {
         table = store.createSmallTable("originLogs.table", MAX_SITE_COUNT, LAYOUT.getWidth());
-        store.addScalar("originLogs.reportedConfirmedIndex", () -> reportedConfirmedIndex, value -> reportedConfirmedIndex = value);
+        store.addScalar(
+                "originLogs.reportedConfirmedIndex",
+                () -> reportedConfirmedIndex,
+                value -> reportedConfirmedIndex = value);
         this.localSite = localSite;
     }
 

@@ -3,12 +3,13 @@ package dev.mulberry.node.replica;
 import dev.mulberry.node.runtime.ApplyExecutor;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.NodeSettings;
+import dev.mulberry.protocol.Protocol;
 import dev.mulberry.storage.history.EventBatch;
 import dev.mulberry.storage.history.HistoryEvent;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,8 @@ final class BackgroundApplier implements ApplyExecutor.Job {
     /** About 50 µs, the longest that the loop waits for the executor unless one entry is larger. */
     private static final int STEP_BYTES = 2 * 1024;
 
-    private static final long BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    /** Each batch starts with cold caches, and a new leader must first apply up to this much. */
+    private static final long BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** Spreads the batches of a loop's followers over the interval. */
     private static final int PHASE_COUNT = 10;
@@ -40,9 +42,7 @@ final class BackgroundApplier implements ApplyExecutor.Job {
     private static final long LARGE_BACKLOG_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
     private final EntryBatch entries = new EntryBatch();
-    private final EventBatch events = new EventBatch();
-    private final IntArrayList eventOrigins = new IntArrayList();
-    private final HistoryEvent eventView = new HistoryEvent();
+    private final EventBatch[] eventsByOrigin = new EventBatch[Protocol.MAX_SITE_COUNT];
     private final Replica replica;
     private final ReplicatedStateMachine stateMachine;
     private final ReplicaHistory history;
@@ -72,6 +72,7 @@ final class BackgroundApplier implements ApplyExecutor.Job {
         this.stateMachine = stateMachine;
         this.history = history;
         this.host = host;
+        Arrays.setAll(eventsByOrigin, _ -> new EventBatch());
         settings = host.getNodeContext().getSettings();
         loopBytesCounter = host.getNodeContext().getCounters().getCounter("follower_bytes_applied_on_loop");
         phaseNanos = indexInHost % PHASE_COUNT * (BATCH_INTERVAL_NANOS / PHASE_COUNT);
@@ -120,8 +121,7 @@ final class BackgroundApplier implements ApplyExecutor.Job {
     /** Stores an event, on the thread that owns the state machine. */
     void appendEvent(int origin, HistoryEvent event) {
         if (batchOpen) {
-            events.add(event);
-            eventOrigins.addInt(origin);
+            eventsByOrigin[origin].add(event);
         } else {
             history.appendAppliedEvent(origin, event);
         }
@@ -203,11 +203,12 @@ final class BackgroundApplier implements ApplyExecutor.Job {
     private void closeBatch() {
         batchOpen = false;
         overdue = false;
-        for (int row = 0; row < events.getEventCount(); row++) {
-            history.appendAppliedEvent(eventOrigins.getInt(row), events.getEvent(row, eventView));
+        for (int origin = 0; origin < eventsByOrigin.length; origin++) {
+            if (eventsByOrigin[origin].getEventCount() > 0) {
+                history.appendAppliedEvents(origin, eventsByOrigin[origin]);
+                eventsByOrigin[origin].clear();
+            }
         }
-        events.clear();
-        eventOrigins.clear();
         replica.requestReplication();
     }
 }

@@ -144,6 +144,21 @@ final class ReplicaHistory {
         updateCompleteness();
     }
 
+    /** Like {@link #appendAppliedEvent} for each of the consecutive {@code events}. */
+    void appendAppliedEvents(int origin, EventBatch events) {
+        if (pendingOpenCount == 0
+                && events.getFirstIndex() == files.getLog(origin).getLastIndex() + 1) {
+            files.getLog(origin).appendAll(events);
+            requiredIndexes[origin] =
+                    Math.max(requiredIndexes[origin], files.getLog(origin).getLastIndex());
+        } else {
+            HistoryEvent event = new HistoryEvent();
+            for (int row = 0; row < events.getEventCount(); row++) {
+                appendAppliedEvent(origin, events.getEvent(row, event));
+            }
+        }
+    }
+
     void appendAppliedEvent(int origin, HistoryEvent event) {
         requiredIndexes[origin] = Math.max(requiredIndexes[origin], event.getIndex());
         if (pendingOpenCount > 0) {

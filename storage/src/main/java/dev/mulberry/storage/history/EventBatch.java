@@ -48,6 +48,32 @@ public final class EventBatch {
         eventCount++;
     }
 
+    /** Adds the rows of {@code source} from {@code firstRow} until this batch has {@code maxSizeBytes}, and returns the next row. */
+    int addRows(EventBatch source, int firstRow, int maxSizeBytes) {
+        int sourceOffset = firstRow == 0 ? 0 : source.getEndOffset(firstRow - 1);
+        int freeBytes = maxSizeBytes - getSizeBytes();
+        int rowCount = source.eventCount - firstRow;
+        while (rowCount > 1
+                && (rowCount - 1) * ROW_WORDS * Long.BYTES + source.getEndOffset(firstRow + rowCount - 2) - sourceOffset
+                        >= freeBytes) {
+            rowCount--;
+        }
+        int start = eventCount * ROW_WORDS;
+        int end = start + rowCount * ROW_WORDS;
+        if (end > rows.length) {
+            rows = Arrays.copyOf(rows, Math.max(end, 2 * rows.length));
+        }
+        System.arraycopy(source.rows, firstRow * ROW_WORDS, rows, start, end - start);
+        for (int word = start + INSTRUMENT_AND_END_OFFSET; word < end; word += ROW_WORDS) {
+            rows[word] += payloadBytes - sourceOffset;
+        }
+        int length = source.getEndOffset(firstRow + rowCount - 1) - sourceOffset;
+        payload.putBytes(payloadBytes, source.payload, sourceOffset, length);
+        payloadBytes += length;
+        eventCount += rowCount;
+        return firstRow + rowCount;
+    }
+
     /** Points {@code event} at the event in {@code row}, and returns it. */
     public HistoryEvent getEvent(int row, HistoryEvent event) {
         int start = Objects.checkIndex(row, eventCount) * ROW_WORDS;
@@ -81,7 +107,7 @@ public final class EventBatch {
     }
 
     /** Returns the index of the first event, or {@link Long#MAX_VALUE} if there is none. */
-    long getFirstIndex() {
+    public long getFirstIndex() {
         return eventCount == 0 ? Long.MAX_VALUE : rows[INDEX];
     }
 

@@ -141,15 +141,26 @@ public final class OriginLog {
 
     /** Copies the next event into the log. In steady state it allocates only the task that writes a full block. */
     public void append(HistoryEvent event) {
-        if (isClosed || event.getIndex() != lastIndex + 1) {
-            throw new IllegalStateException(
-                    "cannot append index " + event.getIndex() + ": lastIndex=" + lastIndex + " isClosed=" + isClosed);
-        }
+        requireNextIndex(event.getIndex());
         openBlock.add(event);
         lastIndex = event.getIndex();
         runningHash = event.getRunningHash();
         if (openBlock.getSizeBytes() >= settings.blockBytes()) {
             sealBlock();
+        }
+    }
+
+    /** Like {@link #append} for each event of a non-empty batch, whose indexes must be consecutive. */
+    public void appendAll(EventBatch events) {
+        requireNextIndex(events.getFirstIndex());
+        requireNextIndex(events.getLastPosition().index() - events.getEventCount() + 1);
+        for (int row = 0; row < events.getEventCount(); ) {
+            row = openBlock.addRows(events, row, settings.blockBytes());
+            lastIndex = events.getEvent(row - 1, view).getIndex();
+            runningHash = view.getRunningHash();
+            if (openBlock.getSizeBytes() >= settings.blockBytes()) {
+                sealBlock();
+            }
         }
     }
 
@@ -336,6 +347,13 @@ public final class OriginLog {
             pendingRepairCount--;
             pendingOwnRepairCount -= ownCount;
         });
+    }
+
+    private void requireNextIndex(long index) {
+        if (isClosed || index != lastIndex + 1) {
+            throw new IllegalStateException(
+                    "cannot append index " + index + ": lastIndex=" + lastIndex + " isClosed=" + isClosed);
+        }
     }
 
     private void advanceStart(IndexAndHash position) {

@@ -6,6 +6,7 @@ import static dev.mulberry.storage.history.HistoryFixture.EVENT_COUNT;
 import static dev.mulberry.storage.history.HistoryFixture.getPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mulberry.storage.file.MemoryFileSystem;
 import dev.mulberry.storage.history.HistoryFixture.Event;
@@ -53,6 +54,32 @@ class OriginLogTest {
                     .toList();
             assertThat(run.readEvents(query)).as("%s", query).isEqualTo(expected);
         }
+    }
+
+    @Test
+    void appendingBatchesStoresTheSameBlocksAsAppendingSingleEvents() throws IOException {
+        HistoryFixture expected = new HistoryFixture(new MemoryFileSystem(), 0);
+        Random random = new Random(3);
+        for (int lastIndex = 0; lastIndex < EVENT_COUNT; ) {
+            int endIndex = Math.min(EVENT_COUNT, lastIndex + 1 + random.nextInt(40));
+            EventBatch batch = new EventBatch();
+            EVENTS.subList(lastIndex, endIndex).forEach(event -> batch.add(event.toHistoryEvent()));
+            lastIndex = endIndex;
+
+            run.log.appendAll(batch);
+            expected.appendThrough(lastIndex);
+
+            assertThat(run.readAllEvents()).isEqualTo(expected.readAllEvents());
+            assertThat(run.log.getRunningHash()).isEqualTo(expected.log.getRunningHash());
+            assertThat(findRecentIndexes(run.log)).isEqualTo(findRecentIndexes(expected.log));
+            assertThatThrownBy(() -> run.log.appendAll(batch)).hasMessageContaining("cannot append index");
+        }
+    }
+
+    private static int[] findRecentIndexes(OriginLog log) {
+        return IntStream.rangeClosed(1, EVENT_COUNT)
+                .filter(index -> log.readRecent(index, new HistoryEvent()))
+                .toArray();
     }
 
     @Test
