@@ -74,6 +74,7 @@ describes its own time. The [manual](../README.md#documentation) describes today
 | [How does Python connect?](decisions/python-client.md) | Through the Java library in a child process | Yes |
 | **The order path** | | |
 | [When does a loop send and propose?](decisions/pacing.md) | At paced intervals, in a pipeline of stages | Yes, with [other intervals](decisions/loop-scheduling.md) |
+| [What paces a busy shard loop?](decisions/commit-rounds.md) | Its log: one proposal and one packet per peer for each write | Yes |
 | [How are the threads of a node scheduled?](decisions/loop-scheduling.md) | No loop spins, followers use the loops' idle time, and intervals follow the round trip | Yes |
 | [What does a shard loop do first?](decisions/apply-scheduling.md) | Raft, then the entries that clients await | Yes |
 | [When are checkpoints taken?](decisions/checkpoint-schedule.md) | Evenly spaced over the log | Yes |

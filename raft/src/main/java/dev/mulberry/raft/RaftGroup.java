@@ -174,7 +174,12 @@ public final class RaftGroup {
 
     /** Applies about {@code maxBytes} of committed entries, and returns whether more remain. */
     public boolean applyEntries(int maxBytes) {
-        state.log.applyBatch(state.host, maxBytes);
+        return applyEntries(maxBytes, Long.MAX_VALUE);
+    }
+
+    /** Like {@link #applyEntries(int)}, but applies no entry after {@code maxIndex}. */
+    public boolean applyEntries(int maxBytes, long maxIndex) {
+        state.log.applyBatch(state.host, maxBytes, maxIndex);
         return getAppliedIndex() < getCommitIndex();
     }
 

@@ -208,12 +208,13 @@ final class RaftLog {
         commitIndex = Math.max(commitIndex, index);
     }
 
-    /** Passes one batch of committed commands to {@code host}, which may append to this log meanwhile. */
-    void applyBatch(RaftHost host, int maxBytes) {
-        if (appliedIndex == commitIndex) {
+    /** Passes one batch of committed commands, through {@code maxIndex} at most, to {@code host}, which may append to this log meanwhile. */
+    void applyBatch(RaftHost host, int maxBytes, long maxIndex) {
+        long lastAllowedIndex = Math.min(maxIndex, commitIndex);
+        if (appliedIndex >= lastAllowedIndex) {
             return;
         }
-        long endIndex = findBatchEnd(appliedIndex, commitIndex, maxBytes);
+        long endIndex = findBatchEnd(appliedIndex, lastAllowedIndex, maxBytes);
         long announcedIndex = appliedIndex;
         while (appliedIndex < endIndex) {
             if (announcedIndex <= appliedIndex && endIndex - appliedIndex > 1) {

@@ -7,6 +7,8 @@ import java.util.function.LongConsumer;
 
 /** The unapplied entries of one leader whose answers a client awaits. A wrong index costs only latency. */
 final class AwaitedEntries {
+    private static final int MAX_ENTRIES_PER_STEP = 64;
+
     // The columns of entries.
     private static final int INDEX = 0;
     private static final int FIRST_ARRIVAL_NANOS = 1;
@@ -36,6 +38,16 @@ final class AwaitedEntries {
 
     boolean hasCommittedEntry() {
         return !entries.isEmpty() && entries.getFirst(INDEX) <= raftGroup.getCommitIndex();
+    }
+
+    /** Returns the index after which the committed entries can wait until the answers are sent, or {@code Long.MAX_VALUE}. */
+    long findApplyLimit() {
+        long limitIndex = Long.MAX_VALUE;
+        int tupleCount = Math.min(entries.getTupleCount(), MAX_ENTRIES_PER_STEP);
+        for (int row = 0; row < tupleCount && entries.get(row, INDEX) <= raftGroup.getCommitIndex(); row++) {
+            limitIndex = entries.get(row, INDEX);
+        }
+        return limitIndex;
     }
 
     /** {@code eventIndex} is the last applied event of the local origin log. */

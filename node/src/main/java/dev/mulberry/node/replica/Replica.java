@@ -288,7 +288,7 @@ public final class Replica implements ApplyScheduler.Backlog {
         if (backgroundApplier.hasOpenBatch()) {
             backgroundApplier.continueBatch(stepBytes);
         } else {
-            raftGroup.applyEntries(stepBytes);
+            raftGroup.applyEntries(stepBytes, awaitedEntries.findApplyLimit());
         }
     }
 

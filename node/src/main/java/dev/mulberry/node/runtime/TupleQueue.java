@@ -46,6 +46,15 @@ public final class TupleQueue {
         return cells[Objects.checkIndex(startOffset + column, endOffset)];
     }
 
+    public int getTupleCount() {
+        return (endOffset - startOffset) / columnCount;
+    }
+
+    /** {@code tupleIndex} counts from the first tuple. */
+    public long get(int tupleIndex, int column) {
+        return cells[Objects.checkIndex(startOffset + tupleIndex * columnCount + column, endOffset)];
+    }
+
     public long getLast(int column) {
         return cells[endOffset - columnCount + column];
     }

@@ -34,6 +34,12 @@ final class EntryProposer {
     /** Bounds the time that applying one entry takes. */
     private static final int MAX_ENTRY_BYTES = 16 * 1024;
 
+    /** The same for an entry that no client awaits, which should fit into the loop's idle time. A larger command has an entry alone. */
+    private static final int MAX_DEFERRED_ENTRY_BYTES = 4 * 1024;
+
+    /** Such a command, as a confirmed index, takes less time than an entry of its own would. */
+    private static final int MAX_SMALL_COMMAND_BYTES = 64;
+
     private static final long STAMPING_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** A new leader continues from the last entry's shard time, which measures how long a mass cancel has been deferred. */
@@ -90,7 +96,27 @@ final class EntryProposer {
         shardTimeOffsetNanos = engine.getShardTimeNanos() - timeSource.getMonotonicNanos();
     }
 
+    /** Adds a command whose answer a client awaits. */
+    void addRequest(DirectBuffer command, int offset, int length) {
+        appendCommand(command, offset, length);
+        if (firstRequestNanos == 0) {
+            firstRequestNanos = timeSource.getMonotonicNanos();
+        }
+    }
+
+    /** Adds any other command. An import gets an entry of its own, which is applied after the answers to the requests before it. */
     void addCommand(DirectBuffer command, int offset, int length) {
+        boolean startsEntry = firstRequestNanos == 0
+                ? entry.getLength() + length > MAX_DEFERRED_ENTRY_BYTES
+                : length > MAX_SMALL_COMMAND_BYTES;
+        if (startsEntry && entry.hasCommands() && heldEntries.isEmpty() && canPropose()) {
+            proposeEntry(entry);
+            firstRequestNanos = 0;
+        }
+        appendCommand(command, offset, length);
+    }
+
+    private void appendCommand(DirectBuffer command, int offset, int length) {
         if (entry.hasCommands() && entry.getLength() + length > Math.min(MAX_ENTRY_BYTES, maxLoggedBytes)) {
             if (heldEntries.isEmpty() && canPropose()) {
                 proposeEntry(entry);
@@ -103,13 +129,6 @@ final class EntryProposer {
         entry.appendCommand(command, offset, length);
         proposedBytes += entry.getLength() - previousLength;
         unappliedBytes += entry.getLength() - previousLength;
-    }
-
-    /** Declares that a client awaits the answer to the command that was just added. */
-    void markLastCommandAwaited() {
-        if (firstRequestNanos == 0) {
-            firstRequestNanos = timeSource.getMonotonicNanos();
-        }
     }
 
     void onEntryApplied(int entryLength) {

@@ -285,17 +285,14 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
 
     @Override
     public void propose(DirectBuffer command, int offset, int length) {
-        if (!isLeader() || length > MAX_COMMAND_BYTES) {
-            throw new IllegalStateException(
-                    "shard " + shardId + " cannot propose: leader=" + isLeader() + " length=" + length);
-        }
+        checkProposal(length);
         proposer.addCommand(command, offset, length);
     }
 
     @Override
     public void proposeRequest(DirectBuffer command, int offset, int length) {
-        propose(command, offset, length);
-        proposer.markLastCommandAwaited();
+        checkProposal(length);
+        proposer.addRequest(command, offset, length);
     }
 
     @Override
@@ -351,6 +348,13 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     public void requestPoll() {
         services.requestPoll();
         replica.requestPoll();
+    }
+
+    private void checkProposal(int length) {
+        if (!isLeader() || length > MAX_COMMAND_BYTES) {
+            throw new IllegalStateException(
+                    "shard " + shardId + " cannot propose: leader=" + isLeader() + " length=" + length);
+        }
     }
 
     private void replaceEngine(ShardEngine newEngine) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OriginImporter {
     /** Bounds the time that applying one command takes. */
-    private static final int MAX_COMMAND_EVENTS = 192;
+    private static final int MAX_COMMAND_EVENTS = 64;
 
     /** Bounds the proposed and unapplied events, which count towards the limit at which a shard refuses orders. */
     private static final int MAX_UNAPPLIED_EVENTS = 8192;

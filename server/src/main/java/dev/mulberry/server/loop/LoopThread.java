@@ -3,6 +3,7 @@ package dev.mulberry.server.loop;
 import dev.mulberry.clock.TimeSource;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.ApplyExecutor;
+import dev.mulberry.node.runtime.LogSchedule;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.LoopRole;
@@ -74,6 +75,7 @@ public final class LoopThread implements LoopContext, Transport {
     private final BackgroundQueue archiveQueue;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final Queue<Runnable> pendingFlushes = new ArrayDeque<>();
+    private final WanFlushes wanFlushes;
     private final LoopTimings timings = new LoopTimings();
     private final LoopTracer tracer = new LoopTracer(SystemTimeSource.ORIGIN_NANOS);
     private BusyShareMeter busyShareMeter = new BusyShareMeter(List.of());
@@ -91,6 +93,9 @@ public final class LoopThread implements LoopContext, Transport {
     /** When this iteration received its first input, or 0 while the thread waits. */
     private long busySinceNanos;
 
+    /** Whether the next iteration only continues the work of the last, during a write of the log. */
+    private boolean inputDeferred;
+
     private volatile boolean wakeRequested;
     private volatile boolean running = true;
 
@@ -98,6 +103,7 @@ public final class LoopThread implements LoopContext, Transport {
         this.address = address;
         this.group = group;
         this.timeSource = timeSource;
+        wanFlushes = new WanFlushes(timeSource::getMonotonicNanos, this::getLoadPressure);
         String name = Address.formatAddress(address);
         thread = new FastThreadLocalThread(this::runLoop, name);
         eventLoop = new ManualIoEventLoop(thread, ioHandlerFactory) {
@@ -157,6 +163,11 @@ public final class LoopThread implements LoopContext, Transport {
     @Override
     public RandomGenerator getRandom() {
         return random;
+    }
+
+    @Override
+    public @Nullable LogSchedule getLogSchedule() {
+        return group.getLoopCounts().shardLoopCount() == 1 ? ringWriter : null;
     }
 
     public SenderThread getSender() {
@@ -257,6 +268,13 @@ public final class LoopThread implements LoopContext, Transport {
     /** Runs {@code flush} in the next {@link #flush}, at the latest at the end of this iteration. */
     public void scheduleFlush(Runnable flush) {
         pendingFlushes.add(flush);
+    }
+
+    /** Like {@link #scheduleFlush} for a connection to another site, which may wait for the next tick of {@link WanFlushes}. */
+    public void scheduleWanFlush(Runnable flush) {
+        if (applyThread == null || !wanFlushes.tryDeferFlush(flush)) {
+            scheduleFlush(flush);
+        }
     }
 
     /** Wakes the loops and writes to the peers that were sent to, and then starts the log's next write if it is due. */
@@ -370,7 +388,9 @@ public final class LoopThread implements LoopContext, Transport {
     /** Returns how long the next iteration may wait. */
     private long runIteration(long waitNanos) {
         long waitStartNanos = timeSource.getMonotonicNanos();
-        eventLoop.run(waitNanos);
+        if (!inputDeferred) {
+            eventLoop.run(waitNanos);
+        }
         if (ringWriter != null) {
             // This wakes the loops of a durable batch, so it precedes the reset of this loop's flag.
             ringWriter.pollCompletion();
@@ -379,7 +399,9 @@ public final class LoopThread implements LoopContext, Transport {
         if (!beginInput()) {
             return NO_WAIT;
         }
-        inbox.deliverBatch(timeSource);
+        if (!inputDeferred) {
+            inbox.deliverBatch(timeSource);
+        }
         for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
             task.run();
         }
@@ -389,6 +411,7 @@ public final class LoopThread implements LoopContext, Transport {
         recordDuration(Stage.RECEIVE, timeSource.getMonotonicNanos() - busySinceNanos);
         long deadlineNanos = getLoop().poll();
         flush();
+        deadlineNanos = Math.min(deadlineNanos, wanFlushes.runDueFlushes());
         if (ringWriter != null) {
             deadlineNanos = Math.min(deadlineNanos, ringWriter.getDeadlineNanos());
         }
@@ -413,6 +436,18 @@ public final class LoopThread implements LoopContext, Transport {
                 nowNanos = timeSource.getMonotonicNanos();
                 tracer.recordIteration(sleepNanos, nowNanos, nowNanos);
             }
+        }
+        long deferralNanos = ringWriter == null ? 0 : ringWriter.takeInputDeferralNanos(nowNanos);
+        inputDeferred = false;
+        if (ringWriter != null && deferralNanos > 0) {
+            if (deadlineNanos <= nowNanos) {
+                inputDeferred = !ringWriter.awaitCompletion(0);
+            } else {
+                ringWriter.awaitCompletion(deferralNanos);
+                nowNanos = timeSource.getMonotonicNanos();
+                tracer.recordIteration(deferralNanos, nowNanos, nowNanos);
+            }
+            return NO_WAIT;
         }
         return deadlineNanos <= nowNanos || !inbox.isEmpty()
                 ? NO_WAIT

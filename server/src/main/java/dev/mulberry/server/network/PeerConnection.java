@@ -91,8 +91,10 @@ final class PeerConnection extends LoopConnection implements PeerFrames.Handler 
     }
 
     private void appendFrame(int source, int destination, int flag, DirectBuffer buffer, int offset, int length) {
-        if (outputLength == 0) {
+        if (outputLength == 0 && sameSite) {
             thread.scheduleFlush(flush);
+        } else if (outputLength == 0) {
+            thread.scheduleWanFlush(flush);
         }
         PeerFrames.writeHeader(output, outputLength, source, destination, flag | length);
         output.putBytes(outputLength + PeerFrames.HEADER_BYTES, buffer, offset, length);

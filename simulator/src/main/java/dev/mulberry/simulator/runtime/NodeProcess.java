@@ -66,8 +66,12 @@ final class NodeProcess implements NodeRuntime {
                         .filter(site -> site != host.getSite())
                         .mapToObj(site -> List.of(InetSocketAddress.createUnresolved(NodeId.formatSiteName(site), 1)))
                         .toList()));
-        node.getWriteAheadLog()
-                .setWriterWakeup(new SimulatedLogWriter(this, node.getWriteAheadLog(), host.getProvenance())::wake);
+        SimulatedLogWriter logWriter =
+                new SimulatedLogWriter(this, node.getWriteAheadLog(), host.getProvenance(), host.getClock());
+        node.getWriteAheadLog().setWriterWakeup(logWriter::wake);
+        if (config.settings().shardLoopCount() == 1) {
+            getLoops(LoopRole.SHARD).getFirst().attachLogWriter(logWriter);
+        }
         loopsByRole.values().forEach(loops -> loops.forEach(SimulatedLoop::wake));
         if (cluster.getSettings().hasNtp()) {
             sampleNtpServer();
@@ -223,6 +227,10 @@ final class NodeProcess implements NodeRuntime {
     /** Runs node code at {@code timeNanos}, or after the pause, or never if the process has died. */
     void scheduleAt(long timeNanos, Runnable action) {
         scheduler.scheduleAt(timeNanos, () -> runAction(action));
+    }
+
+    void scheduleAfter(long delayNanos, Runnable action) {
+        scheduleAt(scheduler.getNowNanos() + delayNanos, action);
     }
 
     /** Runs {@code access} after the disk's latency. If it fails, the process exits, as the server does. */

@@ -3,6 +3,7 @@ package dev.mulberry.simulator.runtime;
 import dev.mulberry.clock.TimeSource;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.ApplyExecutor;
+import dev.mulberry.node.runtime.LogSchedule;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.Transport;
@@ -33,7 +34,9 @@ final class SimulatedLoop implements LoopContext, Transport {
     private final BackgroundExecutor archiveExecutor;
     private final ApplyExecutor applyExecutor;
     private @Nullable Loop loop;
+    private @Nullable SimulatedLogWriter logWriter;
     private boolean isWakePending;
+    private boolean isInputDeferred;
     private long deadlineNanos = Loop.NO_DEADLINE;
     /** The time of the scheduled timer. A later deadline reuses it, which keeps the event queue short. */
     private long timerNanos = Loop.NO_DEADLINE;
@@ -92,6 +95,11 @@ final class SimulatedLoop implements LoopContext, Transport {
     }
 
     @Override
+    public @Nullable LogSchedule getLogSchedule() {
+        return logWriter;
+    }
+
+    @Override
     public double getNodeBusyShare() {
         return process.getBusyShare();
     }
@@ -112,7 +120,13 @@ final class SimulatedLoop implements LoopContext, Transport {
 
     void addInput(Runnable input) {
         inputs.add(input);
-        wake();
+        if (!isInputDeferred) {
+            wake();
+        }
+    }
+
+    void attachLogWriter(SimulatedLogWriter newLogWriter) {
+        logWriter = newLogWriter;
     }
 
     Loop getLoop() {
@@ -124,10 +138,12 @@ final class SimulatedLoop implements LoopContext, Transport {
 
     private void runIteration() {
         isWakePending = false;
+        isInputDeferred = false;
         for (int count = inputs.size(); count > 0; count--) {
             inputs.remove().run();
         }
         long monotonicDeadlineNanos = getLoop().poll();
+        long deferralEndNanos = logWriter == null ? 0 : logWriter.takeInputDeferralEndNanos();
         if (monotonicDeadlineNanos <= clock.getMonotonicNanos()) {
             if (++busyPollCount > MAX_BUSY_POLL_COUNT) {
                 throw new Violation(Address.formatAddress(address) + " polls continuously and never blocks");
@@ -136,6 +152,10 @@ final class SimulatedLoop implements LoopContext, Transport {
             return;
         }
         busyPollCount = 0;
+        if (deferralEndNanos > clock.getMonotonicNanos()) {
+            isInputDeferred = true;
+            monotonicDeadlineNanos = deferralEndNanos;
+        }
         long delayNanos = monotonicDeadlineNanos - clock.getMonotonicNanos();
         deadlineNanos = scheduler.getNowNanos() + Math.min(delayNanos, Loop.NO_DEADLINE - scheduler.getNowNanos());
         scheduleTimer();

@@ -1,0 +1,62 @@
+# A busy shard loop is paced by its log
+
+## Problem
+
+At the peak the nine shard loops took 40 µs per request and were 90% busy, and at 20,000 orders/s still 80%. A loop proposed, acknowledged, submitted its log
+and answered at independent times, and paid for each. On a 32-vCPU Zen 3 VM a socket write costs it about 25 µs, a log submission 40, and a sleep 20.
+
+Counts per request at 150,000 orders/s: 0.44 entries with requests, 2.0 Raft messages, 0.155 writes to the site's other shard loops, 0.119 to its gateways, 0.109 to other sites,
+and 0.063 log writes. Entries without requests were under a tenth of all, because imports already shared the orders' entries. In a profile of a saturated loop the engines
+took 44%, their listeners 8%, sockets, TLS and the log's submission 19%, and Raft 9%.
+
+## Options
+
+A temporary build changed its variant in all nodes every 0.5 s, so that all variants met the same host. Each run of `open` lasted 26 s. *Latency* is that of a fill from
+gateway to gateway, about 1 ms less than a client sees, as the median over a variant's five periods. The follower's backlog carries over from one period to the next.
+
+| Variant | What it adds |
+|---|---|
+| WAN tick | A busy loop writes to each node of another site at most once per 4 ms (`WanFlushes`). All variants below have it |
+| Rounds | The loop proposes when its log completes a write, sends entries and acknowledgements in one packet, and starts the next write at once. It sleeps on the log alone, without epoll |
+| Aligned rounds | Each packet has a round number, and the write waits up to 300 or 600 µs for the peers' packets of that round |
+| Lazy follower | One follower gets a shard's entries every 10 ms, and at once if a commit takes 1.5 ms |
+
+| 150,000 orders/s, no steal | Shard loops, µs per request | Idle cores | Mean latency, ms | Over 5 ms | Writes per 1,000 requests: peers, gateways, sites, log |
+|---|---|---|---|---|---|
+| Before | 41.6 | 3.4 | 3.40 | 9.8% | 155, 119, 109, 63 |
+| WAN tick | 38.8 | 3.2 | 3.24 | 8.7% | 162, 121, 50, 64 |
+| **Rounds** | 37.5 | 4.3 | 3.18 | 3.0% | 116, 97, 50, 52 |
+| Aligned, 300 µs, waiting in epoll | 38.2 | 3.9 | 3.14 | 4.5% | 93, 85, 50, 44 |
+| Aligned, 300 µs | 36.3 | 4.1 | 3.42 | 6.5% | 90, 80, 50, 45 |
+| Aligned, 600 µs | 36.3 | 4.5 | 3.51 | 6.9% | 80, 77, 50, 37 |
+| Aligned, 300 µs, and the lazy follower | 36.9 | 3.8 | 3.33 | 5.0% | 108, 108, 49, 47 |
+| Aligned, 300 µs, and gateways that send 3 instead of 8 times per round trip | 35.4 | 4.0 | 3.82 | 14.9% | 92, 81, 50, 45 |
+| Aligned, at least 1.3 ms apart | 36.4 | 4.5 | 4.18 | 20.6% | 92, 72, 50, 28 |
+
+| The other runs: µs per request; mean latency | Before | WAN tick | Rounds | Aligned, 300 µs | With the lazy follower |
+|---|---|---|---|---|---|
+| 150,000 orders/s, 0.5 cores of steal | 40.2; 5.47 | 40.0; 4.89 | 37.8; 4.42 | 37.6; 4.86 | 38.5; 5.43 |
+| 120,000 | 48.9; 2.40 | 48.8; 2.35 | 43.3; 2.90 | 42.3; 2.80 | 43.0; 2.65 |
+| 120,000, again | 49.0; 2.89 | 48.7; 2.63 | 43.1; 3.04 | 42.8; 3.11 | 43.8; 3.04 |
+| 20,000 | 264; 1.33 | 263; 1.30 | 209; 1.78 | 198; 1.64 | 202; 1.75 |
+
+Three runs on a development machine with 1 to 9 cores of steal gave counts, and no usable times.
+
+## Choice
+
+Rounds without alignment (`CommitRounds`). They had the shortest tail at the peak, and need no message and no wait for a peer. Below the peak they trade
+0.15 to 0.5 ms for CPU time, so they run only above 4 MB/s of log records, about a quarter of the peak. They need one shard loop per node and `log_io_uring`.
+
+The measured variant slept on the log when a peer's round number was current, which without alignment was chance. The chosen one sleeps on it once the
+previous round's requests are answered, so an acknowledgement that a client awaits always wakes the loop.
+
+**Imports have entries of their own.** They are two thirds of a leader's events and arrive in bursts of about 400 µs, and the answers to an entry's orders waited for them.
+They now follow in entries of at most 4 KiB, which the loop applies after it has sent the answers. That makes about 0.07 more entries per request, in the same messages.
+
+## Wrong guesses
+
+- **That alignment would save a third of the latency,** because an entry would never wait for a follower's write in progress. The wait for the slowest of three nodes
+  took as long: 0.33 ms of a round of 1.07 ms, with a timeout in half of the rounds. A round is bound by CPU time and its variance, not by the disk.
+- **That a lazy follower would save 2 µs.** It removed 15% of the Raft messages, but a loop then had to answer after each peer's packet, which cost a third more writes to the gateways.
+- **That the hot shard's leader is the bottleneck.** Placement had already made it the least busy of its site: 91 to 95%, against 97 to 98% for the nodes that follow that shard.
+- The WAN tick halved the writes between sites, and its gain in CPU time was 0.1 to 0.3 µs in three runs and 2.8 in one. I expected 2.5.

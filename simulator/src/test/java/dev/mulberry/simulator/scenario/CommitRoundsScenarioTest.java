@@ -1,0 +1,91 @@
+package dev.mulberry.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.node.runtime.NodeSettings;
+import dev.mulberry.simulator.Simulation;
+import dev.mulberry.simulator.runtime.ClusterSettings;
+import dev.mulberry.simulator.runtime.SimulatedNode;
+import dev.mulberry.simulator.workload.SimulatedClient;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A site whose logs are continuously busy commits in rounds, and a round waits for no slow or failed node. */
+class CommitRoundsScenarioTest extends Scenario {
+    private static final Duration ORDER_INTERVAL = Duration.ofNanos(250_000);
+
+    private SimulatedClient trader;
+    private SimulatedNode leader;
+    private SimulatedNode follower;
+
+    @BeforeEach
+    void startLoad() {
+        NodeSettings settings = new NodeSettings(1, 1, 4 << 20, /* bufferScale= */ 32);
+        startCluster(new Simulation(ClusterSettings.DEFAULT.withNodeCounts(3).withNodeSettings(settings), 1, null));
+        postOffer(connectDealer("a"), 300_000);
+        trader = connectTrader("a");
+        leader = awaitLeader("a");
+        follower = simulation.getNodes("a").stream()
+                .filter(node -> !node.equals(leader))
+                .findFirst()
+                .orElseThrow();
+        sendOrders(400);
+    }
+
+    @Test
+    void roundsRunOnlyUnderLoad() {
+        List<Long> initialCounts = countRounds();
+        sendOrders(400);
+        runForMillis(10);
+        List<Long> loadedCounts = countRounds();
+        runForMillis(500);
+
+        assertThat(loadedCounts)
+                .zipSatisfy(
+                        initialCounts,
+                        (count, initialCount) ->
+                                assertThat(count - initialCount).isGreaterThan(40));
+        assertThat(countRounds()).isEqualTo(loadedCounts);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneSlowDiskDelaysNoCommit(boolean isLeaderSlow) {
+        (isLeaderSlow ? leader : follower).setDiskLatency(Duration.ofMillis(100));
+
+        assertCommitsKeepUp();
+    }
+
+    @Test
+    void pausedFollowerDelaysNoCommit() {
+        follower.pause();
+
+        assertCommitsKeepUp();
+    }
+
+    private void assertCommitsKeepUp() {
+        for (int count = 0; count < 10; count++) {
+            long proposedIndex = getRaftGroup(leader.getName()).getLastIndex();
+            sendOrders(32);
+
+            assertThat(getRaftGroup(leader.getName()).getCommitIndex()).isGreaterThan(proposedIndex);
+        }
+    }
+
+    private void sendOrders(int orderCount) {
+        for (int count = 0; count < orderCount; count++) {
+            trader.buy(1);
+            simulation.runFor(ORDER_INTERVAL);
+        }
+    }
+
+    private List<Long> countRounds() {
+        return simulation.getNodes("a").stream()
+                .map(node -> getCounter(node.getName(), "commit_rounds"))
+                .toList();
+    }
+}
