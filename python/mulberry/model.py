@@ -33,7 +33,7 @@ class Stage(StrEnum):
 
 @dataclass(frozen=True, slots=True)
 class Order:
-    """A trader's limit order. None selects the venue's default."""
+    """A trader's limit order. None selects the venue's default. The history records the last three fields."""
 
     method: ClassVar[str] = "order"
     instrument: str
@@ -45,6 +45,9 @@ class Order:
     quota_wait_ms: int | None = None
     price_protection_bps: int | None = None
     request_id: int | None = None
+    client_order_id: str | None = None
+    client_account: str | None = None
+    parties: str | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -59,6 +62,9 @@ class Post:
     min_quantity: int | None = None
     suspend_after_ms: int | None = None
     request_id: int | None = None
+    client_order_id: str | None = None
+    client_account: str | None = None
+    parties: str | None = None
 
 
 @dataclass(frozen=True, slots=True)

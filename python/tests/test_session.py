@@ -27,6 +27,13 @@ def read_fills(stream: Stream[FillBatch], instrument: str, fill_count: int) -> t
     raise AssertionError("the stream has ended")
 
 
+def run_command(*arguments: str) -> str:
+    """Runs a `mulberry` command as the operator, and returns its JSON lines."""
+    environment = {name: value for name, value in os.environ.items() if name != "MULBERRY_SECRET"}
+    command = [os.environ["MULBERRY_LAUNCHER"], *arguments, "--json"]
+    return subprocess.run(command, env=environment, stdout=subprocess.PIPE, encoding="utf-8", check=True).stdout
+
+
 def wait_for_offers(session: mulberry.Session, instrument: str, expected_quantity: int) -> None:
     with session.watch_book(instrument, interval=0.001) as books:
         next(book for book in books if sum(level.venue_quantity for level in book.offers) == expected_quantity)
@@ -117,6 +124,15 @@ class SessionTest(unittest.TestCase):
             later_fills, _ = read_fills(stream, self.bond, order_count - len(first_fills))
         self.assertLess(len(first_fills), order_count)
         self.assertEqual([fill.fill_id for fill in first_fills + later_fills], expected_ids)
+
+    def test_the_history_records_the_client_order_id(self) -> None:
+        order = Order(self.bond, Side.BUY, 100, 1, client_order_id="Aé-17", client_account="book")
+        outcome = self.trader.submit(order).result()
+
+        step = json.loads(run_command("explain", self.bond, str(outcome.request_id), "--site=b").splitlines()[0])
+        self.assertEqual((step["fields"]["client_order_id"], step["fields"]["client_account"]), ("Aé-17", "book"))
+        with self.assertRaisesRegex(mulberry.RequestRejectedError, "at most 254 bytes"):
+            self.trader.submit(Order(self.bond, Side.BUY, 100, 1, parties="x" * 255)).result()
 
     def test_a_stream_confirms_a_fill(self) -> None:
         with self.trader.stream_fills() as stream:

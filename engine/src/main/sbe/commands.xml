@@ -40,7 +40,7 @@
     <field name="scansDeferred" id="9" type="flag" sinceVersion="6" description="1 if the leader has no time for scans and sweeps in this entry"/>
   </sbe:message>
 
-  <!-- A dealer's firm offer or bid. -->
+  <!-- A dealer's firm offer or bid. From version 6, the three client texts of the protocol's Post follow it, unless all are empty. -->
   <sbe:message name="PostCommand" id="2">
     <field name="accountId" id="1" type="int32"/>
     <field name="requestId" id="2" type="int64"/>
@@ -67,7 +67,7 @@
     <field name="options" id="20" type="RequestOptions" sinceVersion="6"/>
   </sbe:message>
 
-  <!-- A trader's limit order. -->
+  <!-- A trader's limit order. Client texts follow it as they do a PostCommand. -->
   <sbe:message name="OrderCommand" id="4">
     <field name="accountId" id="1" type="int32"/>
     <field name="requestId" id="2" type="int64"/>
@@ -261,6 +261,11 @@
     <field name="withdrawalId" id="2" type="int64" description="Negative"/>
     <field name="accountId" id="3" type="int32" description="2147483647 for a close"/>
     <field name="cancelPostings" id="4" type="flag"/>
+  </sbe:message>
+
+  <!-- An operator's bust of a fill. It does nothing if the shard has a bust of that fill. -->
+  <sbe:message name="BustCommand" id="50" sinceVersion="6">
+    <data name="event" id="1" type="eventBytes" description="The FILL_BUSTED event, which the leader built from the fill, with any timestamp"/>
   </sbe:message>
 
   <!-- An operator's cancel of one posting or order. It does nothing unless the target is open and uncancelled. -->

@@ -37,6 +37,10 @@ final class ConnectionOptions {
                     + ", else operator.secret or accounts.csv beside the cluster file.")
     private @Nullable Path secretFile;
 
+    String getAccount() {
+        return account;
+    }
+
     ClusterConfiguration readCluster() {
         return selection.readCluster();
     }

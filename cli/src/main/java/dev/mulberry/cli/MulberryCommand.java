@@ -48,6 +48,8 @@ import picocli.CommandLine.ScopeType;
             PositionsCommand.class,
             TradesCommand.class,
             HistoryCommand.class,
+            ExplainCommand.class,
+            AccessLogCommand.class,
             AuditCommand.class,
             BackupCommand.class,
             RestoreCommand.class,

@@ -2,10 +2,7 @@ package dev.mulberry.cli;
 
 import dev.mulberry.client.Session;
 import dev.mulberry.client.model.ReportFilter;
-import dev.mulberry.protocol.Protocol;
-import java.util.List;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -31,12 +28,5 @@ abstract class ReportCommand extends SessionCommand {
                 Objects.requireNonNullElse(account, ""),
                 Objects.requireNonNullElse(firm, ""),
                 symbol == null ? null : session.findInstrument(symbol).join());
-    }
-
-    final void warnOfUnreachableSites(List<Integer> sites) {
-        if (!sites.isEmpty()) {
-            printNote("Warning: this lacks the latest events of the sites that are unreachable: "
-                    + sites.stream().map(Protocol::formatSite).collect(Collectors.joining(", ")));
-        }
     }
 }

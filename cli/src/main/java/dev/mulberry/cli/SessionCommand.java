@@ -2,10 +2,15 @@ package dev.mulberry.cli;
 
 import dev.mulberry.client.MulberryClient;
 import dev.mulberry.client.Session;
+import dev.mulberry.protocol.Protocol;
 import dev.mulberry.server.config.ClusterConfiguration;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -22,20 +27,30 @@ abstract class SessionCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Print JSON, one object per line.")
     private boolean json;
 
+    private @Nullable MulberryClient client;
+
     /** Returns the exit code. */
     abstract int runSession(Session session) throws IOException, InterruptedException;
 
     @Override
     public final Integer call() throws IOException, InterruptedException {
         ClusterConfiguration cluster = connection.readCluster();
-        try (MulberryClient client = MulberryClient.create(cluster.getAuthorityCertificateFile())) {
-            return runSession(openSession(client, cluster));
+        try (MulberryClient newClient = MulberryClient.create(cluster.getAuthorityCertificateFile())) {
+            client = newClient;
+            return runSession(openSession(newClient, cluster));
         }
     }
 
     /** Connects to the site of {@code --site}. A command that must run at a particular site overrides this. */
     Session openSession(MulberryClient client, ClusterConfiguration cluster) throws IOException {
         return connection.openSession(client, cluster);
+    }
+
+    /** Reads the access logs of all nodes. Only {@link #runSession} may call it. */
+    final AccessRecords collectAccessRecords(AccessRecords.Selection selection) throws IOException {
+        ClusterConfiguration cluster = connection.readCluster();
+        return AccessRecords.collect(
+                Objects.requireNonNull(client), cluster, connection.createOptions(cluster), selection);
     }
 
     final CommandSpec getSpec() {
@@ -63,5 +78,12 @@ abstract class SessionCommand implements Callable<Integer> {
         (json ? table.formatJsonLines() : table.formatTextLines())
                 .forEach(line -> getOutput().print(line + "\n"));
         getOutput().flush();
+    }
+
+    final void warnOfUnreachableSites(List<Integer> sites) {
+        if (!sites.isEmpty()) {
+            printNote("Warning: this lacks the latest events of the sites that are unreachable: "
+                    + sites.stream().map(Protocol::formatSite).collect(Collectors.joining(", ")));
+        }
     }
 }

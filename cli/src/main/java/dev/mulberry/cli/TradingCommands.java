@@ -6,6 +6,7 @@ import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Request;
+import dev.mulberry.protocol.ClientReference;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Protocol;
@@ -39,6 +40,28 @@ final class TradingCommands {
 
         @Option(names = "--min-quantity", description = "The smallest fill of a posting, or sum of fills of an order.")
         private long minQuantity;
+
+        @Option(
+                names = "--client-order-id",
+                paramLabel = "TEXT",
+                description = "Your own id, which the history records.")
+        private String clientOrderId = "";
+
+        @Option(
+                names = "--client-account",
+                paramLabel = "TEXT",
+                description = "Your own account, which the history records.")
+        private String clientAccount = "";
+
+        @Option(
+                names = "--parties",
+                paramLabel = "TEXT",
+                description = "Who else takes part, which the history records.")
+        private String parties = "";
+
+        ClientReference createClientReference() {
+            return new ClientReference(clientOrderId, clientAccount, parties);
+        }
     }
 
     @Command(name = "post", description = "Post a firm offer or bid as a dealer. Its request id names the posting.")
@@ -56,13 +79,14 @@ final class TradingCommands {
         @Override
         Request createRequest(long id, Instrument instrument) {
             return new Post(
-                    id,
-                    instrument,
-                    terms.side,
-                    Prices.fromDecimal(terms.price),
-                    terms.quantity,
-                    terms.minQuantity,
-                    suspendAfterSilenceMillis);
+                            id,
+                            instrument,
+                            terms.side,
+                            Prices.fromDecimal(terms.price),
+                            terms.quantity,
+                            terms.minQuantity,
+                            suspendAfterSilenceMillis)
+                    .withClientReference(terms.createClientReference());
         }
     }
 
@@ -90,15 +114,16 @@ final class TradingCommands {
         @Override
         Request createRequest(long id, Instrument instrument) {
             return new Order(
-                    id,
-                    instrument,
-                    terms.side,
-                    Prices.fromDecimal(terms.price),
-                    terms.quantity,
-                    terms.minQuantity,
-                    timeInForce,
-                    quotaWaitMillis,
-                    priceProtectionBps);
+                            id,
+                            instrument,
+                            terms.side,
+                            Prices.fromDecimal(terms.price),
+                            terms.quantity,
+                            terms.minQuantity,
+                            timeInForce,
+                            quotaWaitMillis,
+                            priceProtectionBps)
+                    .withClientReference(terms.createClientReference());
         }
     }
 

@@ -4,6 +4,7 @@ import dev.mulberry.engine.cancel.MassCancels;
 import dev.mulberry.engine.command.AccountFirmsCommandEncoder;
 import dev.mulberry.engine.command.AdvanceFrontierCommandEncoder;
 import dev.mulberry.engine.command.AmendCommandEncoder;
+import dev.mulberry.engine.command.BustCommandEncoder;
 import dev.mulberry.engine.command.CancelCommandEncoder;
 import dev.mulberry.engine.command.CloseCommandEncoder;
 import dev.mulberry.engine.command.ConfirmationCommandEncoder;
@@ -459,6 +460,14 @@ public final class CommandWriter {
                 .dealerFirmId(dealerFirmId)
                 .blocksByDefault(encodeFlag(blocksByDefault))
                 .putExceptionFirmIds(bytes, 0, bytes.length)
+                .limit();
+    }
+
+    /** Writes the command that logs {@code bust}, an encoded FILL_BUSTED event. */
+    public int writeBust(DirectBuffer bust, int offset, int length) {
+        return new BustCommandEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .putEvent(bust, offset, length)
                 .limit();
     }
 

@@ -5,6 +5,7 @@ import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 import dev.mulberry.engine.cancel.OperatorWithdrawals;
 import dev.mulberry.engine.command.AccountFirmsCommandDecoder;
 import dev.mulberry.engine.command.AdvanceFrontierCommandDecoder;
+import dev.mulberry.engine.command.BustCommandDecoder;
 import dev.mulberry.engine.command.CloseCommandDecoder;
 import dev.mulberry.engine.command.ControlVersionCommandDecoder;
 import dev.mulberry.engine.command.DealerRuleCommandDecoder;
@@ -98,6 +99,8 @@ final class ControlCommands {
                 applyCutoff(new OperatorCutoffCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
             case OperatorWithdrawalCommandDecoder.TEMPLATE_ID ->
                 applyWithdrawal(new OperatorWithdrawalCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case BustCommandDecoder.TEMPLATE_ID ->
+                BustCommands.applyCommand(state, log, buffer, offset + MessageHeaderDecoder.ENCODED_LENGTH, bodyLength);
             case OperatorCancelCommandDecoder.TEMPLATE_ID ->
                 scheduler
                         .getOperatorCancels()

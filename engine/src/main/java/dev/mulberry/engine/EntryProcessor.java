@@ -3,6 +3,7 @@ package dev.mulberry.engine;
 import dev.mulberry.engine.command.AccountFirmsCommandDecoder;
 import dev.mulberry.engine.command.AdvanceFrontierCommandDecoder;
 import dev.mulberry.engine.command.AmendCommandDecoder;
+import dev.mulberry.engine.command.BustCommandDecoder;
 import dev.mulberry.engine.command.CancelCommandDecoder;
 import dev.mulberry.engine.command.CloseCommandDecoder;
 import dev.mulberry.engine.command.ConfirmationCommandDecoder;
@@ -342,6 +343,7 @@ final class EntryProcessor {
             case MassCancelCommandDecoder.TEMPLATE_ID -> MassCancelCommandDecoder.targetRequestIdEncodingOffset();
             case OperatorCutoffCommandDecoder.TEMPLATE_ID -> OperatorCutoffCommandDecoder.BLOCK_LENGTH;
             case OperatorWithdrawalCommandDecoder.TEMPLATE_ID -> OperatorWithdrawalCommandDecoder.BLOCK_LENGTH;
+            case BustCommandDecoder.TEMPLATE_ID -> BustCommandDecoder.eventHeaderLength();
             case OperatorCancelCommandDecoder.TEMPLATE_ID -> OperatorCancelCommandDecoder.BLOCK_LENGTH;
             case CloseCommandDecoder.TEMPLATE_ID -> CloseCommandDecoder.BLOCK_LENGTH;
             case ImportCommandDecoder.TEMPLATE_ID -> ImportCommandDecoder.BLOCK_LENGTH;

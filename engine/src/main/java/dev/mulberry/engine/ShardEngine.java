@@ -2,6 +2,7 @@ package dev.mulberry.engine;
 
 import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.ledger.Busts;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.SnapshotLoader;
 import dev.mulberry.engine.matching.WaitingOrders;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The deterministic state machine of one shard at one site. It applies committed entries only, so it has no speculative
@@ -381,6 +383,11 @@ public final class ShardEngine {
      */
     public int scanPostingQuotas(int instrumentId, int cursor, int maxRowCount, List<PostingQuota> quotas) {
         return queries.scanPostingQuotas(instrumentId, cursor, maxRowCount, quotas);
+    }
+
+    /** Returns the first bust of a fill that this site knows, or null. */
+    public Busts.@Nullable Bust findBust(int fillOrigin, long fillPosition) {
+        return state.busts().findBust(fillOrigin, fillPosition);
     }
 
     public OpenRequests getOpenRequests() {

@@ -51,6 +51,7 @@ class RandomVenueTest {
                             EventType.MASS_CANCELLED,
                             EventType.FRONTIER_MARKER,
                             EventType.OPERATOR_CANCEL,
+                            EventType.FILL_BUSTED,
                             EventType.CUTOFFS_APPLIED)));
         }
     }

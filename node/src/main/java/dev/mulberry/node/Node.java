@@ -1,6 +1,7 @@
 package dev.mulberry.node;
 
 import dev.mulberry.clock.ClockGuard;
+import dev.mulberry.node.access.AccessLog;
 import dev.mulberry.node.control.ControlLoop;
 import dev.mulberry.node.control.RulesNegotiator;
 import dev.mulberry.node.control.RulesVersionFile;
@@ -62,6 +63,7 @@ public final class Node {
     private final PeerAdmission admission;
     private final ReplicaStorage storage;
     private final ControlLoop controlLoop;
+    private final AccessLog accessLog;
     private final WriteAheadLog writeAheadLog;
 
     public Node(NodeConfig config, FileSystem fileSystem, ContinuityRecord continuity, NodeRuntime runtime)
@@ -87,6 +89,8 @@ public final class Node {
         controlLoop.addProblemSource(siteReach::listProblems);
         DiskSpaceMonitor diskSpace = new DiskSpaceMonitor(context, controlContext, fileSystem);
         controlLoop.addService(diskSpace);
+        accessLog = new AccessLog(context, controlContext, fileSystem);
+        controlLoop.addService(accessLog);
         controlLoop.addService(new PlacementService(context, controlContext, controlLoop, statuses));
         controlLoop.addService(new RulesNegotiator(context, controlContext, controlLoop, fileSystem));
         controlLoop.addService(new SiteRollbackCheck(context, controlContext, controlLoop, statuses));
@@ -205,7 +209,7 @@ public final class Node {
     }
 
     private void addGatewayLoop(LoopContext loop) {
-        GatewayLoop gatewayLoop = new GatewayLoop(context, loop);
+        GatewayLoop gatewayLoop = new GatewayLoop(context, loop, accessLog);
         gatewayLoops.add(gatewayLoop);
         loopsByAddress.put(loop.getAddress(), gatewayLoop);
     }

@@ -37,7 +37,7 @@ public record ClientReference(String clientOrderId, String clientAccount, String
         return new ClientReference(sanitizeText(clientOrderId), sanitizeText(clientAccount), sanitizeText(parties));
     }
 
-    /** Reads the three texts as the protocol encodes them. */
+    /** Reads the three texts as the protocol encodes them. The engine does not validate them, so this accepts any bytes. */
     public static ClientReference decode(ByteBuffer input) {
         return ofUncheckedTexts(readText(input), readText(input), readText(input));
     }
@@ -66,7 +66,8 @@ public record ClientReference(String clientOrderId, String clientAccount, String
     }
 
     private static String readText(ByteBuffer input) {
-        byte[] bytes = new byte[Byte.toUnsignedInt(input.get())];
+        byte[] bytes =
+                new byte[input.hasRemaining() ? Math.min(Byte.toUnsignedInt(input.get()), input.remaining()) : 0];
         input.get(bytes);
         return new String(bytes, UTF_8);
     }

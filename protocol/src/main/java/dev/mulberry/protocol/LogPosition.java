@@ -26,4 +26,9 @@ public final class LogPosition {
     public static long getIndex(long position) {
         return position & INDEX_MASK;
     }
+
+    /** Returns site, incarnation, shard and index, as in {@code a0-17-4711}. */
+    public static String formatEventId(int shard, int origin, long position) {
+        return Protocol.formatSite(origin) + getIncarnation(position) + "-" + shard + "-" + getIndex(position);
+    }
 }

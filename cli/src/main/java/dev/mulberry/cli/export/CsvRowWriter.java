@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes rows as CSV records with a fixed set of columns. */
 final class CsvRowWriter implements RowWriter {
-    static final List<String> HISTORY_COLUMNS = Stream.of(
+    /** The columns of releases 0.4.0 to 0.6.0, with which a followed file of theirs continues. */
+    static final List<String> EARLIER_HISTORY_COLUMNS = Stream.of(
                     List.of(
                             "shard",
                             "event_id",
@@ -24,13 +25,29 @@ final class CsvRowWriter implements RowWriter {
                             "instrument",
                             "account",
                             "posting_account"),
-                    // The columns are those of 0.4.0, so that its files can be continued.
                     EnumSet.range(EventField.ACCOUNT_ID, EventField.INDEX_C).stream()
                             .map(EventField::getExportName)
                             .toList(),
                     List.of("items"),
                     ShardRange.COLUMNS)
             .flatMap(List::stream)
+            .toList();
+
+    static final List<String> HISTORY_COLUMNS = Stream.concat(
+                    EARLIER_HISTORY_COLUMNS.stream(),
+                    Stream.of(
+                            "limit_price",
+                            "order_quantity",
+                            "time_in_force",
+                            "quota_wait_millis",
+                            "price_protection_bps",
+                            "client_order_id",
+                            "client_account",
+                            "parties",
+                            "best_price",
+                            "pass_over_cause",
+                            "fill_id",
+                            "note"))
             .toList();
 
     /** A spreadsheet evaluates a cell that starts with one of these. The apostrophe is here to keep escaping reversible. */

@@ -42,6 +42,7 @@ public final class FollowedFile implements AutoCloseable {
     private final Path file;
     private final Path checkpointFile;
     private final String selection;
+    private List<String> historyColumns = CsvRowWriter.HISTORY_COLUMNS;
     private EventToken token;
     private EventToken checkpointToken;
     private long checkpointNanos;
@@ -138,7 +139,7 @@ public final class FollowedFile implements AutoCloseable {
 
     public void appendBatch(HistoryBatch batch, RowFormatter formatter) throws IOException {
         appendText(
-                formatter.formatEvents(batch.events(), ExportFormat.ofFile(file).createHistoryWriter()));
+                formatter.formatEvents(batch.events(), ExportFormat.ofFile(file).createWriter(historyColumns)));
         advanceToken(batch.token());
     }
 
@@ -181,13 +182,20 @@ public final class FollowedFile implements AutoCloseable {
             writeCheckpoint();
             appendText(header);
         }
-        ByteBuffer actualHeader = ByteBuffer.allocate(header.length());
-        channel.read(actualHeader, 0);
-        if (!actualHeader.flip().equals(UTF_8.encode(header))) {
+        if (header.equals(ExportFormat.CSV.formatHistoryHeader())
+                && hasHeader(ExportFormat.CSV.formatHeader(CsvRowWriter.EARLIER_HISTORY_COLUMNS))) {
+            historyColumns = CsvRowWriter.EARLIER_HISTORY_COLUMNS;
+        } else if (!hasHeader(header)) {
             throw new IllegalArgumentException(
                     file + " has other columns than this release writes; continue in a new file with --token " + token);
         }
         writeCheckpoint();
+    }
+
+    private boolean hasHeader(String header) throws IOException {
+        ByteBuffer actualHeader = ByteBuffer.allocate(header.length());
+        channel.read(actualHeader, 0);
+        return actualHeader.flip().equals(UTF_8.encode(header));
     }
 
     /** Adopts the checkpoint's token, and returns its length. */

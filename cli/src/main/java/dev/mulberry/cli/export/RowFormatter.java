@@ -92,7 +92,7 @@ public record RowFormatter(List<String> symbols, List<String> accountNames) {
     private void addNumber(BiConsumer<String, Object> row, String name, long number, TimeFormatter wallTimes) {
         switch (name) {
             case "wall_nanos" -> row.accept("wall_time", wallTimes.formatTime(number));
-            case "price" -> row.accept(name, Prices.format(number));
+            case "price", "limit_price", "best_price" -> row.accept(name, Prices.format(number));
             case "site", "posting_site" ->
                 row.accept(name, number < Protocol.MAX_SITE_COUNT ? Protocol.formatSite((int) number) : "");
             case "instrument_id" -> addNamedId(row, "instrument", name, number, symbols);

@@ -11,6 +11,7 @@ import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Outcome;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Request;
+import dev.mulberry.protocol.ClientReference;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
@@ -116,27 +117,29 @@ final class RequestCalls {
         Request request = switch (method) {
             case "order" ->
                 new Order(
-                        requestId,
-                        findInstrument(call),
-                        getSide(call),
-                        call.getPrice("price"),
-                        call.getLong("quantity"),
-                        call.getLong("min_quantity", 0),
-                        call.getChoice(
-                                "time_in_force",
-                                List.of(TimeInForce.IOC, TimeInForce.FOK, TimeInForce.DAY),
-                                TimeInForce.IOC),
-                        call.getInt("quota_wait_ms", Protocol.DEFAULT_QUOTA_WAIT_MILLIS),
-                        call.getInt("price_protection_bps", Protocol.DEFAULT_PRICE_PROTECTION_BPS));
+                                requestId,
+                                findInstrument(call),
+                                getSide(call),
+                                call.getPrice("price"),
+                                call.getLong("quantity"),
+                                call.getLong("min_quantity", 0),
+                                call.getChoice(
+                                        "time_in_force",
+                                        List.of(TimeInForce.IOC, TimeInForce.FOK, TimeInForce.DAY),
+                                        TimeInForce.IOC),
+                                call.getInt("quota_wait_ms", Protocol.DEFAULT_QUOTA_WAIT_MILLIS),
+                                call.getInt("price_protection_bps", Protocol.DEFAULT_PRICE_PROTECTION_BPS))
+                        .withClientReference(getClientReference(call));
             case "post" ->
                 new Post(
-                        requestId,
-                        findInstrument(call),
-                        getSide(call),
-                        call.getPrice("price"),
-                        call.getLong("quantity"),
-                        call.getLong("min_quantity", 0),
-                        call.getInt("suspend_after_ms", 0));
+                                requestId,
+                                findInstrument(call),
+                                getSide(call),
+                                call.getPrice("price"),
+                                call.getLong("quantity"),
+                                call.getLong("min_quantity", 0),
+                                call.getInt("suspend_after_ms", 0))
+                        .withClientReference(getClientReference(call));
             case "amend" ->
                 new Amend(
                         requestId,
@@ -155,6 +158,11 @@ final class RequestCalls {
 
     Instrument findInstrument(Call call) {
         return session.findInstrument(call.getText("instrument")).join();
+    }
+
+    private static ClientReference getClientReference(Call call) {
+        return new ClientReference(
+                call.getText("client_order_id", ""), call.getText("client_account", ""), call.getText("parties", ""));
     }
 
     private static Side getSide(Call call) {

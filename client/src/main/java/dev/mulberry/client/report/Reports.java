@@ -2,12 +2,16 @@ package dev.mulberry.client.report;
 
 import dev.mulberry.client.history.EventToken;
 import dev.mulberry.client.history.HistorySource;
+import dev.mulberry.client.model.AccessLogPage;
 import dev.mulberry.client.model.Cursor;
 import dev.mulberry.client.model.HistoryDigest;
+import dev.mulberry.client.model.HistoryPage;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.OpenRequestList;
 import dev.mulberry.client.model.ReportFilter;
 import dev.mulberry.client.session.Queries;
+import dev.mulberry.client.session.Query;
+import dev.mulberry.client.session.RecordQueries;
 import dev.mulberry.client.session.ReportQueries;
 import dev.mulberry.client.session.ReportQueries.LogRange;
 import dev.mulberry.client.session.ReportQueries.TradePage;
@@ -125,6 +129,11 @@ public final class Reports {
         return probeFirstShard(filter).thenApply(probe -> null);
     }
 
+    /** Returns the sites whose recent events this site may lack. It asks only a shard that {@code filter} selects. */
+    public CompletableFuture<List<Integer>> findUnreachableSites(ReportFilter filter) {
+        return probeFirstShard(filter).thenApply(probe -> Protocol.listSites(probe.unreachableSiteMask()));
+    }
+
     /** Returns the time zone of the venue's schedule, or UTC without one. It asks only a shard that {@code filter} selects. */
     public CompletableFuture<ZoneId> readTimeZone(ReportFilter filter) {
         return probeFirstShard(filter).thenApply(probe -> ZoneId.of(probe.timeZoneId()));
@@ -133,6 +142,51 @@ public final class Reports {
     /** Cancels a posting or order of {@code account}, which gets reports with the request id 0. Only an operator may. */
     public OperatorCancel cancelForAccount(String account, Instrument instrument, long targetRequestId) {
         return OperatorCancel.start(source, account, instrument, targetRequestId);
+    }
+
+    /**
+     * Reads this site's retained events of one request, in history order: its answers, amends, cancels, fills and busts.
+     *
+     * @param account the request's account, or empty for every account that the session may see
+     */
+    public CompletableFuture<List<HistoryPage.Event>> readRequestHistory(
+            String account, Instrument instrument, long requestId) {
+        CompletableFuture<List<HistoryPage.Event>> result = new CompletableFuture<>();
+        readPages(
+                after -> RecordQueries.readRequestHistory(account, instrument, requestId, after),
+                Cursor.START,
+                new ArrayList<>(),
+                result);
+        return result;
+    }
+
+    /**
+     * Reads the access log of the node to which the session is connected. Each node has its own.
+     *
+     * @param account empty for every account that the session may see
+     * @param requestId selects the refusals of one request; 0 selects all refusals and logons
+     */
+    public CompletableFuture<AccessLogPage> readAccessLog(String account, long requestId, long minTimestamp) {
+        return source.sendQuery(RecordQueries.readAccessLog(account, requestId, minTimestamp));
+    }
+
+    private void readPages(
+            Function<Cursor, Query<HistoryPage>> queryFactory,
+            Cursor after,
+            List<HistoryPage.Event> events,
+            CompletableFuture<List<HistoryPage.Event>> result) {
+        var unused = source.sendQuery(queryFactory.apply(after)).whenComplete((page, failure) -> {
+            if (failure != null) {
+                result.completeExceptionally(failure);
+                return;
+            }
+            events.addAll(page.events());
+            if (page.endReached()) {
+                result.complete(events);
+            } else {
+                readPages(queryFactory, page.nextCursor(), events, result);
+            }
+        });
     }
 
     private CompletableFuture<List<TradePage>> probeShards(TradeSelection selection) {

@@ -15,7 +15,6 @@ import dev.mulberry.protocol.DigestDecoder;
 import dev.mulberry.protocol.DigestQueryEncoder;
 import dev.mulberry.protocol.Frame;
 import dev.mulberry.protocol.FrameWriter;
-import dev.mulberry.protocol.HistoryPageDecoder;
 import dev.mulberry.protocol.HistoryQueryEncoder;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.InstrumentListDecoder;
@@ -152,7 +151,7 @@ public final class Queries {
     }
 
     public static Query<HistoryPage> readHistory(HistoryQuery query) {
-        return new ShardQuery<>(query.shard()) {
+        return new HistoryPageQuery(query.shard()) {
             @Override
             MessageEncoderFlyweight encodeMessage(long queryId, Cursor seen, FrameWriter writer) {
                 Cursor after = query.after();
@@ -164,23 +163,6 @@ public final class Queries {
                         .view(query.view())
                         .putAfter(after.a(), after.b(), after.c())
                         .maxEventCount(query.maxEventCount());
-            }
-
-            @Override
-            void onAnswer(Frame frame, Cursors cursors) {
-                HistoryPageDecoder page = frame.decode(new HistoryPageDecoder());
-                List<HistoryPage.Event> events = new ArrayList<>();
-                for (HistoryPageDecoder.EventsDecoder row : page.events()) {
-                    EventId eventId = new EventId(query.shard(), row.origin(), row.position());
-                    events.add(new HistoryPage.Event(eventId, row.timestamp(), row.eventType(), row.fields()));
-                }
-                Cursor nextCursor = observeCursor(cursors, page::nextCursor);
-                getResult()
-                        .complete(new HistoryPage(
-                                List.copyOf(events),
-                                nextCursor,
-                                page.frontier(),
-                                page.endReached() == BooleanType.TRUE));
             }
         };
     }

@@ -5,6 +5,7 @@ import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.Request;
+import dev.mulberry.protocol.AccessLogPageDecoder;
 import dev.mulberry.protocol.AccountRoles;
 import dev.mulberry.protocol.BookDecoder;
 import dev.mulberry.protocol.BooleanType;
@@ -488,7 +489,8 @@ public final class SessionCore {
                             new MulberryException(rejected.reason(), rejected.detail()),
                             nanoClock.getAsLong());
                 }
-                case BookDecoder.TEMPLATE_ID,
+                case AccessLogPageDecoder.TEMPLATE_ID,
+                        BookDecoder.TEMPLATE_ID,
                         DigestDecoder.TEMPLATE_ID,
                         LogPageDecoder.TEMPLATE_ID,
                         HistoryPageDecoder.TEMPLATE_ID,

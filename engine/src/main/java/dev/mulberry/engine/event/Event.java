@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -48,10 +49,14 @@ public final class Event {
     private DirectBuffer buffer = new UnsafeBuffer();
     private int offset;
     private int length;
+    private DirectBuffer trailerBuffer = buffer;
+    private int trailerOffset;
+    private int trailerLength;
 
     /** Starts a new event with all fields 0 and no items. */
     public Event reset(EventType newType) {
         type = newType;
+        trailerLength = 0;
         // A few vector instructions, where Arrays.fill compiles to a loop.
         System.arraycopy(ZERO_VALUES, 0, values, 0, ZERO_VALUES.length);
         return this;
@@ -199,6 +204,32 @@ public final class Event {
         buffer = newBuffer;
         offset = newOffset;
         length = newLength;
+    }
+
+    /** Returns the length of the encoded {@link Trailer}, or 0 if there is none. */
+    int getTrailerLength() {
+        return trailerLength;
+    }
+
+    void setTrailer(DirectBuffer source, int sourceOffset, int byteCount) {
+        trailerBuffer = source;
+        trailerOffset = sourceOffset;
+        trailerLength = byteCount;
+    }
+
+    byte[] copyTrailer() {
+        byte[] bytes = new byte[trailerLength];
+        trailerBuffer.getBytes(trailerOffset, bytes);
+        return bytes;
+    }
+
+    /** Writes the trailer at {@code targetOffset}, and returns the offset after it. */
+    int writeTrailer(MutableDirectBuffer target, int targetOffset) {
+        // Most have 2 or 3 bytes, for which a bulk copy costs more than a loop.
+        for (int index = 0; index < trailerLength; index++) {
+            target.putByte(targetOffset + index, trailerBuffer.getByte(trailerOffset + index));
+        }
+        return targetOffset + trailerLength;
     }
 
     private int getId(EventField field) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * varint  each field of the type
  * varint  item count, then four varints per item (only for types with items)
  * uint32  sender tag, if any (only in the extended layout)
+ * bytes   the {@link Trailer}, if any (likewise)
  * </pre>
  *
  * Rules version 6 logs the extended layout, in which request ids may be {@link RelativeIds}. The lead is shifted left by three flags:
@@ -112,11 +113,11 @@ public final class EventCodec {
     }
 
     /**
-     * Encodes {@code event} at {@code offset} as rules versions 1 to 5 do, unless it has a sender tag, and returns its length.
+     * Encodes {@code event} at {@code offset} as rules versions 1 to 5 do, unless it has a sender tag or a trailer, and returns its length.
      * It may overwrite the 7 bytes that follow.
      */
     public static int encode(Event event, MutableDirectBuffer buffer, int offset) {
-        return encode(event, event.getSenderTag() != 0, buffer, offset);
+        return encode(event, event.getSenderTag() != 0 || event.getTrailerLength() != 0, buffer, offset);
     }
 
     /** Like {@link #encode(Event, MutableDirectBuffer, int)}, but in the extended layout if {@code extended}. */
@@ -151,7 +152,7 @@ public final class EventCodec {
             buffer.putInt(position, event.getSenderTag(), ByteOrder.LITTLE_ENDIAN);
             position += Integer.BYTES;
         }
-        int length = position - offset;
+        int length = (extended ? event.writeTrailer(buffer, position) : position) - offset;
         writeHeader(buffer, offset, length, (byte) code, event.getTimestamp());
         event.setEncoding(buffer, offset, length);
         return length;
@@ -193,6 +194,10 @@ public final class EventCodec {
             position += Integer.BYTES;
         }
         event.setEncoding(buffer, offset, end - offset);
+        if (extended && position < end) {
+            event.setTrailer(buffer, position, end - position);
+            return true;
+        }
         return position == end;
     }
 

@@ -48,9 +48,12 @@ public enum EventField {
     TIMESTAMP_C,
     /** The firm of the order that needs quota, or 0. */
     FIRM_ID,
+    /** The log position and the timestamp of a busted fill. */
+    FILL_POSITION,
+    FILL_TIMESTAMP,
     /** For a repeated or deferred mass cancel, the time since a site first accepted it. */
     AGE_MILLIS,
-    /** The session that sent a mass cancel, which supersedes its lower ones of that scope; or 0. In OPERATOR_CANCEL, the operator's account. */
+    /** The session that sent a mass cancel, which supersedes its lower ones of that scope; or 0. In OPERATOR_CANCEL and FILL_BUSTED, the operator's account. */
     SENDER_ID;
 
     private static final EventField[] SITE_QUANTITIES = {QUANTITY_A, QUANTITY_B, QUANTITY_C};

@@ -4,6 +4,8 @@ import static dev.mulberry.engine.event.EventField.ACCOUNT_ID;
 import static dev.mulberry.engine.event.EventField.AGE_MILLIS;
 import static dev.mulberry.engine.event.EventField.EPOCH;
 import static dev.mulberry.engine.event.EventField.FILLED_QUANTITY;
+import static dev.mulberry.engine.event.EventField.FILL_POSITION;
+import static dev.mulberry.engine.event.EventField.FILL_TIMESTAMP;
 import static dev.mulberry.engine.event.EventField.FIRM_ID;
 import static dev.mulberry.engine.event.EventField.FLAGS;
 import static dev.mulberry.engine.event.EventField.FORWARDER;
@@ -78,6 +80,21 @@ public enum EventType {
             FILLED_QUANTITY,
             REMAINING_QUANTITY,
             FLAGS),
+    /** The operator SENDER_ID annulled the fill at FILL_POSITION of the log of SITE, whose fields follow. It changes no balance. */
+    FILL_BUSTED(
+            90,
+            ACCOUNT_ID,
+            REQUEST_ID,
+            INSTRUMENT_ID,
+            POSTING_ACCOUNT_ID,
+            POSTING_REQUEST_ID,
+            SIDE,
+            PRICE,
+            QUANTITY,
+            SITE,
+            FILL_POSITION,
+            FILL_TIMESTAMP,
+            SENDER_ID),
     /** The order waits for quota. */
     ORDER_QUEUED(5, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, SIDE, PRICE, FILLED_QUANTITY, REMAINING_QUANTITY, FLAGS),
     /** The remainder of a DAY order rests at the origin. */

@@ -8,6 +8,7 @@ import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventCodec;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.event.TrailerWriter;
 import dev.mulberry.engine.site.Controls;
 import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.site.OriginLogs;
@@ -16,6 +17,7 @@ import dev.mulberry.engine.state.WorkBudget;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.storage.RunningHash;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** The one way into the ledger. It stamps and encodes local events, and applies and publishes events of any origin. */
 public final class EventLog {
@@ -37,16 +39,14 @@ public final class EventLog {
     private long acknowledgementUrgency;
     private final Event sharedEvent = new Event();
     private final Event acknowledgement = new Event();
+    private final TrailerWriter trailerWriter = new TrailerWriter();
     private final UnsafeBuffer encoding = new UnsafeBuffer(new byte[EventCodec.MAX_EVENT_BYTES]);
 
     /** Valid during one entry, so not part of the state. */
     private boolean originVerified;
 
-    /** The request whose first answer is yet to get its tag. Valid during one command, so not part of the state. */
-    private long taggedRequestId;
-
-    private int taggedAccountId;
-    private int senderTag;
+    /** The request whose first answer is yet to be logged. Valid during one command, so not part of the state. */
+    private @Nullable Request unansweredRequest;
 
     public EventLog(ShardState state, EngineListener listener) {
         logs = state.logs();
@@ -96,11 +96,18 @@ public final class EventLog {
                 .set(EventField.INSTRUMENT_ID, instrumentId);
     }
 
-    /** Has the next event that answers this request carry {@code newSenderTag}, unless that is 0. */
-    public void tagFirstAnswer(int accountId, long requestId, int newSenderTag) {
-        taggedAccountId = accountId;
-        taggedRequestId = requestId;
-        senderTag = newSenderTag;
+    /** Has the next event that answers {@code request} carry its tag, terms and client reference. Null ends that. */
+    public void setUnansweredRequest(@Nullable Request request) {
+        unansweredRequest = hasTrailers() ? request : null;
+    }
+
+    /** Returns whether the rules of the current entry record trailers. */
+    public boolean hasTrailers() {
+        return controls.getRulesVersion() >= EventCodec.EXTENDED_LAYOUT_RULES_VERSION;
+    }
+
+    public TrailerWriter getTrailerWriter() {
+        return trailerWriter;
     }
 
     /** Appends a local event, after an IMPORTED event if it depends on imports that the log does not name yet. */
@@ -114,9 +121,10 @@ public final class EventLog {
         if (clock.getWallNanos() == HybridTimestamp.UNSTAMPED || !originVerified) {
             throw new IllegalStateException("event appended in an unstamped or unverified entry: " + event);
         }
-        if (senderTag != 0 && event.getRequestId() == taggedRequestId && event.getAccountId() == taggedAccountId) {
-            event.setSenderTag(senderTag);
-            senderTag = 0;
+        Request request = unansweredRequest;
+        if (request != null && event.getRequestId() == request.requestId && event.getAccountId() == request.accountId) {
+            request.describeFirstAnswer(event, trailerWriter);
+            unansweredRequest = null;
         }
         budget.spendRows(WorkBudget.ROWS_PER_EVENT * (1L + event.getItemCount()));
         boolean extended = controls.getRulesVersion() >= EventCodec.EXTENDED_LAYOUT_RULES_VERSION;

@@ -38,6 +38,7 @@ final class Ledger {
     void apply(int origin, long index, Event event) {
         switch (event.getType()) {
             case FILL -> applyFill(origin, event);
+            case FILL_BUSTED -> state.busts().applyBust(origin, index, event);
             case IMPORTED -> {
                 reserves.applyAcknowledgement(origin);
                 pending.applyAcknowledgement(origin);

@@ -1,13 +1,18 @@
 package dev.mulberry.engine.ledger;
 
+import dev.mulberry.engine.command.AmendCommandDecoder;
 import dev.mulberry.engine.command.OrderCommandDecoder;
 import dev.mulberry.engine.command.PostCommandDecoder;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.event.TrailerWriter;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.state.KeyHash;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.Side;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** The client request being run. The instance is reused; an argument that its kind lacks is 0. */
 public final class Request {
@@ -38,6 +43,15 @@ public final class Request {
 
     /** See {@link Event#getSenderTag}. */
     public int senderTag;
+
+    /** The template id of the command, or 0 for a request that is not new. */
+    public int commandTemplateId;
+
+    /** The encoded {@code ClientReference}, within the entry that is being applied. */
+    private DirectBuffer clientReferenceBuffer = new UnsafeBuffer();
+
+    private int clientReferenceOffset;
+    private int clientReferenceLength;
 
     /** The value of the reason with which the request is rejected whatever the shard's state, or that of NONE. */
     public short rejectionReason;
@@ -75,6 +89,8 @@ public final class Request {
         replacedRequestId = 0;
         replacedTimestamp = 0;
         senderTag = 0;
+        commandTemplateId = 0;
+        clientReferenceLength = 0;
         rejectionReason = 0;
         senderId = 0;
         ageMillis = 0;
@@ -110,6 +126,31 @@ public final class Request {
         long kind = ((long) templateId << Integer.SIZE) | ((long) side << Short.SIZE) | timeInForce;
         return KeyHash.combine(
                 KeyHash.combine(KeyHash.combine(kind, targetRequestId), price), KeyHash.combine(quantity, minQuantity));
+    }
+
+    /** Takes the {@code length} bytes that follow a command's block as its client reference, if they can be one. */
+    public void setClientReference(DirectBuffer buffer, int offset, int length) {
+        if (length > 0 && length <= TrailerWriter.MAX_CLIENT_REFERENCE_BYTES) {
+            clientReferenceBuffer = buffer;
+            clientReferenceOffset = offset;
+            clientReferenceLength = length;
+        }
+    }
+
+    /** Adds to the first event of a post, amend or order what the event's fields do not state. */
+    void describeFirstAnswer(Event event, TrailerWriter trailer) {
+        event.setSenderTag(senderTag);
+        if (event.getType() == EventType.REJECTED) {
+            boolean hasSide = commandTemplateId != AmendCommandDecoder.TEMPLATE_ID;
+            trailer.addRejectedTerms(event, hasSide ? side : Side.NULL_VAL.value(), price, quantity);
+        }
+        if (commandTemplateId == OrderCommandDecoder.TEMPLATE_ID) {
+            trailer.addOrderTerms(event, timeInForce, price);
+            trailer.addOrderOptions(event, minQuantity, timeoutMillis, priceProtectionBps);
+        }
+        if (clientReferenceLength > 0) {
+            trailer.addClientReference(event, clientReferenceBuffer, clientReferenceOffset, clientReferenceLength);
+        }
     }
 
     public Event beginAnswer(EventLog log, EventType type, int postingSite) {

@@ -32,6 +32,7 @@ public record ShardState(
         Withdrawals withdrawals,
         RecentTransfers recentTransfers,
         FrontierSamples frontierSamples,
+        Busts busts,
         WorkBudget budget) {
     public static ShardState createEmpty(EngineSettings settings) {
         int site = settings.site();
@@ -64,6 +65,7 @@ public record ShardState(
                 new Withdrawals(store, cancelScopes, postings, controls, settings),
                 new RecentTransfers(store, logs, membership),
                 new FrontierSamples(store, clock, logs, membership, site, settings.siteCount()),
+                new Busts(store),
                 budget);
     }
 

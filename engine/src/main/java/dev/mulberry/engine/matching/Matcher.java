@@ -2,6 +2,7 @@ package dev.mulberry.engine.matching;
 
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
+import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.ledger.Escrow;
@@ -33,6 +34,7 @@ public final class Matcher {
     private final Suspensions suspensions;
     private final EventLog log;
     private final SearchLimit search;
+    private final PriceEvidence evidence;
     private final IntConsumer fillHandler;
 
     /** Why the last walk ended. Valid during one call, so not part of the state. */
@@ -51,6 +53,7 @@ public final class Matcher {
         suspensions = new Suspensions(state, log);
         this.log = log;
         this.search = search;
+        evidence = new PriceEvidence(state, log);
         this.fillHandler = fillHandler;
     }
 
@@ -202,12 +205,13 @@ public final class Matcher {
     public void logFill(Order order, int posting, long quantity) {
         order.addFill(quantity);
         postings.setExpectedPosting(posting);
-        log.append(order.beginEvent(log, EventType.FILL)
+        Event fill = order.beginEvent(log, EventType.FILL)
                 .set(EventField.POSTING_ACCOUNT_ID, postings.getAccountId(posting))
                 .set(EventField.POSTING_REQUEST_ID, postings.getRequestId(posting))
                 .set(EventField.POSTING_SITE, postings.getPostingSite(posting))
                 .set(EventField.PRICE, postings.getPrice(posting))
-                .set(EventField.QUANTITY, quantity));
+                .set(EventField.QUANTITY, quantity);
+        log.append(evidence.addPassedPrice(fill, order, posting));
         fillHandler.accept(posting);
     }
 }

@@ -159,7 +159,11 @@ public final class Order {
     }
 
     public void logExpiry(EventLog log, Reason reason) {
-        log.append(beginEvent(log, EventType.ORDER_EXPIRED).set(EventField.REASON, reason.value()));
+        log.append(beginExpiry(log, reason));
+    }
+
+    public Event beginExpiry(EventLog log, Reason reason) {
+        return beginEvent(log, EventType.ORDER_EXPIRED).set(EventField.REASON, reason.value());
     }
 
     void addFill(long quantity) {

@@ -11,6 +11,7 @@ import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.matching.MatchResult;
 import dev.mulberry.engine.matching.Matcher;
 import dev.mulberry.engine.matching.Order;
+import dev.mulberry.engine.matching.PriceEvidence;
 import dev.mulberry.engine.matching.SearchLimit;
 import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.policy.Discount;
@@ -81,6 +82,7 @@ final class OrderExecutor {
     private final BlockMatcher blockMatcher;
     private final BlockClaims claims;
     private final AccountPacer pacer;
+    private final PriceEvidence evidence;
     private final Order waitingOrder = new Order();
 
     /** Whether price protection kept the last match from local quota. Valid during one attempt, so not part of the state. */
@@ -114,12 +116,14 @@ final class OrderExecutor {
         this.blockMatcher = blockMatcher;
         this.claims = claims;
         pacer = new AccountPacer(state);
+        evidence = new PriceEvidence(state, log);
     }
 
     void submitOrder(Order order) {
         Outcome outcome = runAttempt(order, NO_ROW, orders.getQueuedQuantity(order.getBook()), Discount.DEMAND);
         if (!endOrderIfDone(order, outcome, /* mayWait= */ order.getQuotaWaitNanos() > 0)) {
-            log.append(order.beginEvent(log, order.isDay() ? EventType.ORDER_RESTING : EventType.ORDER_QUEUED));
+            EventType type = order.isDay() ? EventType.ORDER_RESTING : EventType.ORDER_QUEUED;
+            log.append(evidence.addBestPrice(order.beginEvent(log, type), order));
             long expiryNanos =
                     order.isDay() ? WaitingOrders.NEVER : clock.getShardTimeNanos() + order.getQuotaWaitNanos();
             int row = orders.addOrder(order, clock.getLastTimestamp(), expiryNanos);
@@ -359,7 +363,7 @@ final class OrderExecutor {
         }
         Reason reason = findExpiryReason(order, outcome, mayWait);
         if (reason != Reason.NONE) {
-            order.logExpiry(log, reason);
+            log.append(evidence.addBestPrice(order.beginExpiry(log, reason), order));
         }
         if (reason == Reason.NO_LOCAL_QUOTA && !claims.hasRemoteClaims(order.getBook())) {
             requester.prefetchQuota(order);

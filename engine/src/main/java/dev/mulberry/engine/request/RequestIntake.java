@@ -100,6 +100,8 @@ public final class RequestIntake {
         }
         if (length >= PostCommandDecoder.BLOCK_LENGTH) {
             readOptions(buffer, offset + PostCommandDecoder.optionsEncodingOffset());
+            request.setClientReference(
+                    buffer, offset + PostCommandDecoder.BLOCK_LENGTH, length - PostCommandDecoder.BLOCK_LENGTH);
             request.defaultTimeoutMillis = Math.max(0, postDecoder.defaultSuspendAfterMillis());
         }
         logInstrumentRules();
@@ -122,6 +124,8 @@ public final class RequestIntake {
         }
         if (length >= OrderCommandDecoder.BLOCK_LENGTH) {
             readOptions(buffer, offset + OrderCommandDecoder.optionsEncodingOffset());
+            request.setClientReference(
+                    buffer, offset + OrderCommandDecoder.BLOCK_LENGTH, length - OrderCommandDecoder.BLOCK_LENGTH);
         }
         order.setWaitTerms(request.timeoutMillis, request.priceProtectionBps);
         if (Request.isValidId(request.instrumentId) && log.canAppend() && !hasDeferredCancel()) {
@@ -363,7 +367,10 @@ public final class RequestIntake {
             refuseRequest(Reason.NOT_CAUGHT_UP);
         } else {
             recordRequest(argumentHash);
+            request.commandTemplateId = templateId;
+            log.setUnansweredRequest(templateId == CancelCommandDecoder.TEMPLATE_ID ? null : request);
             runRequest(templateId, status);
+            log.setUnansweredRequest(null);
         }
     }
 
@@ -402,7 +409,6 @@ public final class RequestIntake {
         long firstEventIndex = state.logs().getLastIndex(state.getLocalSite()) + 1;
         state.requests()
                 .addRequest(request.accountId, request.requestId, request.instrumentId, argumentHash, firstEventIndex);
-        log.tagFirstAnswer(request.accountId, request.requestId, request.senderTag);
     }
 
     /** A cancel is safe to repeat and to defer, so fewer conditions refuse it. */

@@ -11,6 +11,7 @@ import dev.mulberry.client.model.Request;
 import dev.mulberry.fix.message.RequestRefusal;
 import dev.mulberry.fix.message.Route;
 import dev.mulberry.fix.store.JsonObject;
+import dev.mulberry.protocol.ClientReference;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
@@ -161,7 +162,8 @@ record FixRequest(
         return kind == Kind.POST || kind == Kind.ORDER;
     }
 
-    Request toVenueRequest() {
+    /** Only an order or a posting takes {@code reference}. It is not stored, because no later connection resends those. */
+    Request toVenueRequest(ClientReference reference) {
         if (terms == null) {
             return MassCancel.ofAllInstruments(id);
         }
@@ -176,8 +178,9 @@ record FixRequest(
                         terms.quantity(),
                         terms.minQuantity(),
                         0,
-                        targetRequestId);
-            case ORDER -> toOrder(/* replacedTimestamp= */ 0);
+                        targetRequestId,
+                        reference);
+            case ORDER -> toOrder(/* replacedTimestamp= */ 0, reference);
             case AMEND -> new Amend(id, instrument, targetRequestId, terms.price(), terms.quantity());
             case CANCEL, REPLACE -> new Cancel(id, instrument, targetRequestId);
             case MASS_CANCEL -> new MassCancel(id, instrument);
@@ -185,7 +188,7 @@ record FixRequest(
         };
     }
 
-    Order toOrder(long replacedTimestamp) {
+    Order toOrder(long replacedTimestamp, ClientReference reference) {
         Objects.requireNonNull(terms);
         return new Order(
                 id,
@@ -197,7 +200,8 @@ record FixRequest(
                 terms.timeInForce(),
                 Protocol.DEFAULT_QUOTA_WAIT_MILLIS,
                 Objects.requireNonNullElse(terms.priceProtectionBps(), Protocol.DEFAULT_PRICE_PROTECTION_BPS),
-                replacedTimestamp);
+                replacedTimestamp,
+                reference);
     }
 
     @Override

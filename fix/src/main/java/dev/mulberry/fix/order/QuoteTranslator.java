@@ -283,14 +283,16 @@ final class QuoteTranslator {
             change.orderIds().add(current.id());
         } else if (!isReprice(terms)) {
             long replacedId = current == null ? 0 : current.id();
+            String quoteId = message.getText(QuoteID.FIELD);
+            String entryId = change.entry().getText(QuoteEntryID.FIELD);
             FixOrder order = venue.sendNewOrder(
                     "",
+                    entryId.isEmpty() ? quoteId : quoteId + "/" + entryId,
                     terms.withPriceAndQuantity(terms.price(), postedQuantity),
                     Booking.parseBooking(message),
                     replacedId,
                     message.computeAge());
-            orders.saveQuote(order.withNewQuote(
-                    message.getText(QuoteID.FIELD), change.entry().getText(QuoteEntryID.FIELD), terms.quantity()));
+            orders.saveQuote(order.withNewQuote(quoteId, entryId, terms.quantity()));
             change.requestIds().add(order.id());
             change.orderIds().add(order.id());
         }

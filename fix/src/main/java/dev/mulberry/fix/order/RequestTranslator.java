@@ -184,6 +184,7 @@ final class RequestTranslator {
             case MsgType.ORDER_SINGLE ->
                 venue.sendNewOrder(
                         clOrdId,
+                        clOrdId,
                         parseTerms(message, 0),
                         Booking.parseBooking(message),
                         /* replacedRequestId= */ 0,

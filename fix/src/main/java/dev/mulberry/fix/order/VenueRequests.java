@@ -10,6 +10,7 @@ import dev.mulberry.fix.message.RequestRefusal;
 import dev.mulberry.fix.message.Route;
 import dev.mulberry.fix.order.FixRequest.Kind;
 import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.ClientReference;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
@@ -63,19 +64,29 @@ final class VenueRequests {
         return getLogon().role() == AccountRole.DEALER;
     }
 
-    /** @param replacedRequestId the posting that this one replaces and whose cancel has just been sent, or 0 */
+    /**
+     * @param recordedId the client order id that the venue records
+     * @param replacedRequestId the posting that this one replaces and whose cancel has just been sent, or 0
+     */
     FixOrder sendNewOrder(
-            String clOrdId, Terms terms, @Nullable Booking booking, long replacedRequestId, Duration age) {
+            String clOrdId,
+            String recordedId,
+            Terms terms,
+            @Nullable Booking booking,
+            long replacedRequestId,
+            Duration age) {
         long id = allocateRequestId();
-        storeAndSend(new FixRequest(
-                        id,
-                        isDealer() ? Kind.POST : Kind.ORDER,
-                        clOrdId,
-                        getLogon().getSite(),
-                        id,
-                        replacedRequestId,
-                        terms)
-                .withInitialAge(age));
+        storeAndSend(
+                new FixRequest(
+                                id,
+                                isDealer() ? Kind.POST : Kind.ORDER,
+                                clOrdId,
+                                getLogon().getSite(),
+                                id,
+                                replacedRequestId,
+                                terms)
+                        .withInitialAge(age),
+                ClientReferences.createReference(recordedId, booking));
         return orders.saveOrder(FixOrder.createPending(id, clOrdId, terms, booking));
     }
 
@@ -97,7 +108,15 @@ final class VenueRequests {
         FixRequest replacement =
                 new FixRequest(id, Kind.ORDER, "", getLogon().getSite(), replace.orderId(), replace.id(), remainder);
         orders.addRequest(replacement);
-        sendAfterCommit(replacement.toOrder(replacedTimestamp), replace.computeAge(id));
+        sendAfterCommit(
+                replacement.toOrder(
+                        replacedTimestamp,
+                        ClientReferences.createReference(
+                                replace.clOrdId(),
+                                orders.findOrder(replace.orderId())
+                                        .map(FixOrder::booking)
+                                        .orElse(null))),
+                replace.computeAge(id));
         return id;
     }
 
@@ -205,7 +224,7 @@ final class VenueRequests {
                 unrepeatableHandler.accept(request);
             } else {
                 resentRequestIds.add(request.id());
-                sendAfterCommit(request.toVenueRequest(), age);
+                sendAfterCommit(request.toVenueRequest(ClientReference.NONE), age);
             }
         });
         // The site that made a cancel pending may have been lost before the others imported it. A mass cancel spares
@@ -305,8 +324,12 @@ final class VenueRequests {
     }
 
     private void storeAndSend(FixRequest request) {
+        storeAndSend(request, ClientReference.NONE);
+    }
+
+    private void storeAndSend(FixRequest request, ClientReference reference) {
         orders.addRequest(request);
-        sendAfterCommit(request.toVenueRequest(), request.computeAge(request.id()));
+        sendAfterCommit(request.toVenueRequest(reference), request.computeAge(request.id()));
     }
 
     private void sendAfterCommit(Request request, Duration age) {

@@ -1,9 +1,13 @@
 package dev.mulberry.node.feed;
 
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.event.Trailer;
 import dev.mulberry.engine.ledger.Books;
+import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.protocol.Side;
 import java.nio.charset.StandardCharsets;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -15,8 +19,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 
 /**
- * Formats an event's fields as a JSON object, without a map per event. Every value is a number or an enum name, so
- * nothing needs escaping.
+ * Formats an event's fields as a JSON object, without a map per event.
  */
 final class EventJsonWriter {
     @SuppressWarnings("ArrayRecordComponent") // Never modified or compared.
@@ -32,7 +35,22 @@ final class EventJsonWriter {
     private static final byte[] ITEM_ACCOUNT = createPrefix('{', EventField.POSTING_ACCOUNT_ID);
     private static final byte[] ITEM_REQUEST = createPrefix(',', EventField.POSTING_REQUEST_ID);
     private static final byte[] ITEM_SITE = createPrefix(',', EventField.POSTING_SITE);
-    private static final byte[] ITEM_QUANTITY = createPrefix(',', EventField.QUANTITY);
+    private static final byte[] QUANTITY = createPrefix(',', EventField.QUANTITY);
+    private static final byte[] SIDE = createPrefix(',', EventField.SIDE);
+    private static final byte[] PRICE = createPrefix(',', EventField.PRICE);
+    private static final byte[] MIN_QUANTITY = createPrefix(',', EventField.MIN_QUANTITY);
+    private static final byte[] LIMIT_PRICE = createPrefix("limit_price");
+    private static final byte[] ORDER_QUANTITY = createPrefix("order_quantity");
+    private static final byte[] TIME_IN_FORCE = createPrefix("time_in_force");
+    private static final byte[] QUOTA_WAIT = createPrefix("quota_wait_millis");
+    private static final byte[] PRICE_PROTECTION = createPrefix("price_protection_bps");
+    private static final byte[] BEST_PRICE = createPrefix("best_price");
+    private static final byte[] PASS_OVER_CAUSE = createPrefix("pass_over_cause");
+    private static final byte[] CLIENT_ORDER_ID = createPrefix("client_order_id");
+    private static final byte[] CLIENT_ACCOUNT = createPrefix("client_account");
+    private static final byte[] PARTIES = createPrefix("parties");
+    private static final byte[] FILL_ID = createPrefix("fill_id");
+    private static final byte[] NOTE = createPrefix("note");
 
     static {
         for (EventType type : EventType.values()) {
@@ -56,7 +74,7 @@ final class EventJsonWriter {
      *
      * @param isMakerView whether the reader is the dealer of a fill, who gets its own side and no field of the order
      */
-    int writeFields(Event event, boolean isMakerView) {
+    int writeFields(Event event, int shard, boolean isMakerView) {
         length = 0;
         writeNumber(OBJECT_START, event.getWallNanos());
         for (Member member : Objects.requireNonNull(MEMBERS_BY_TYPE.get(event.getType()))) {
@@ -74,8 +92,55 @@ final class EventJsonWriter {
         if (event.getType().hasItems()) {
             writeItems(event);
         }
+        Trailer trailer = Trailer.decode(event);
+        if (!isMakerView && !trailer.equals(Trailer.EMPTY)) {
+            writeOrderRecord(event, trailer);
+        }
+        if (event.getType() == EventType.FILL_BUSTED) {
+            writeText(
+                    FILL_ID,
+                    LogPosition.formatEventId(
+                            shard, event.getInt(EventField.SITE), event.get(EventField.FILL_POSITION)));
+        }
+        writeText(NOTE, trailer.note());
         writeCharacter('}');
         return length;
+    }
+
+    private void writeOrderRecord(Event event, Trailer trailer) {
+        Trailer.Terms terms = trailer.terms();
+        if (terms != null && event.getType() == EventType.REJECTED && terms.side() != Side.NULL_VAL) {
+            writeName(SIDE, terms.side());
+        }
+        Trailer.OrderOptions options = terms == null ? null : terms.options();
+        if (terms != null) {
+            writeNumber(options == null ? PRICE : LIMIT_PRICE, terms.price());
+            writeNumber(options == null ? QUANTITY : ORDER_QUANTITY, terms.quantity());
+        }
+        if (options != null) {
+            writeName(TIME_IN_FORCE, options.timeInForce());
+            writeNumber(MIN_QUANTITY, options.minQuantity());
+            writeNumber(QUOTA_WAIT, options.quotaWaitMillis());
+            writeNumber(PRICE_PROTECTION, options.priceProtectionBps());
+        }
+        if (trailer.bestPrice() != 0) {
+            writeNumber(BEST_PRICE, trailer.bestPrice());
+        }
+        if (trailer.passOverCause() != null) {
+            writeName(PASS_OVER_CAUSE, trailer.passOverCause());
+        }
+        writeText(CLIENT_ORDER_ID, trailer.clientReference().clientOrderId());
+        writeText(CLIENT_ACCOUNT, trailer.clientReference().clientAccount());
+        writeText(PARTIES, trailer.clientReference().parties());
+    }
+
+    private void writeText(byte[] prefix, String text) {
+        if (!text.isEmpty()) {
+            writeBytes(prefix);
+            writeCharacter('"');
+            writeBytes(JsonStringEncoder.getInstance().quoteAsUTF8(text));
+            writeCharacter('"');
+        }
     }
 
     private void writeItems(Event event) {
@@ -87,7 +152,7 @@ final class EventJsonWriter {
             writeNumber(ITEM_ACCOUNT, event.getItemAccountId(item));
             writeNumber(ITEM_REQUEST, event.getItemRequestId(item));
             writeNumber(ITEM_SITE, event.getItemPostingSite(item));
-            writeNumber(ITEM_QUANTITY, event.getItemQuantity(item));
+            writeNumber(QUANTITY, event.getItemQuantity(item));
             writeCharacter('}');
         }
         writeCharacter(']');
@@ -116,6 +181,10 @@ final class EventJsonWriter {
 
     private static byte[] createPrefix(char separator, EventField field) {
         return encodeText(separator + "\"" + field.getExportName() + "\":");
+    }
+
+    private static byte[] createPrefix(String name) {
+        return encodeText(",\"" + name + "\":");
     }
 
     private static byte[] encodeText(String text) {

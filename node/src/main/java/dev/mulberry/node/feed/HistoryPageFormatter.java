@@ -34,7 +34,7 @@ public final class HistoryPageFormatter {
         MergedPage page = decodePage(input, reader);
         frames.clear();
         HistoryPageEncoder output = frames.beginFrame(new HistoryPageEncoder());
-        MergedPage formatted = page.truncate(writeEvents(output, page.events(), accountId));
+        MergedPage formatted = page.truncate(writeEvents(output, page.events(), input.shard(), accountId));
         formatted.next().writeTo(output::putNextCursor);
         frames.endFrame(output.queryId(input.queryId())
                 .shard(input.shard())
@@ -44,13 +44,13 @@ public final class HistoryPageFormatter {
     }
 
     /** Returns how many of the events fit. */
-    private int writeEvents(HistoryPageEncoder output, List<LoggedEvent> events, int accountId) {
+    private int writeEvents(HistoryPageEncoder output, List<LoggedEvent> events, int shard, int accountId) {
         HistoryPageEncoder.EventsEncoder rows = output.eventsCount(events.size());
         for (int row = 0; row < events.size() && output.encodedLength() < MAX_PAGE_BYTES; row++) {
             LoggedEvent logged = events.get(row);
             logged.decodeInto(event);
             int length = json.writeFields(
-                    event, accountId != ReportWriter.ALL_ACCOUNTS && accountId != event.getAccountId());
+                    event, shard, accountId != ReportWriter.ALL_ACCOUNTS && accountId != event.getAccountId());
             rows.next()
                     .origin((short) logged.origin())
                     .position(logged.position())

@@ -62,14 +62,14 @@ final class HistoryPageRead {
                 pageReader.createFilter().withAccount(step.accountId()).withInstrument(instrumentId);
         pageReader.readPage(start, filter, stable ? frontier : Long.MAX_VALUE, page -> {
             if (page.failure() == Reason.NONE) {
-                sendPage(page.truncate(maxEventCount));
+                sendPage(step, queryId, frontier, page.truncate(maxEventCount));
             } else {
                 step.sendReadFailure(queryId, page.failure());
             }
         });
     }
 
-    private void sendPage(MergedPage page) {
+    static void sendPage(QueryStep step, long queryId, long frontier, MergedPage page) {
         BatchWriter message = new BatchWriter();
         HistoryEventsEncoder encoder = message.beginMessage(new HistoryEventsEncoder())
                 .queryId(queryId)

@@ -27,6 +27,7 @@ import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.QuotaEncoder;
 import dev.mulberry.protocol.QuotaQueryDecoder;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.RequestHistoryQueryDecoder;
 import dev.mulberry.protocol.RequestIdQueryDecoder;
 import dev.mulberry.protocol.RequestIdStatusEncoder;
 import dev.mulberry.protocol.RequestStatusQueryDecoder;
@@ -125,6 +126,11 @@ final class QueryServer {
                         step,
                         countPageRows(),
                         new HistoryPageRead(history, step, frame.decode(new HistoryQueryDecoder()))::start);
+            case RequestHistoryQueryDecoder.TEMPLATE_ID ->
+                queueRead(
+                        step,
+                        countPageRows(),
+                        new RequestHistoryRead(history, step, frame.decode(new RequestHistoryQueryDecoder()))::start);
             case TradeQueryDecoder.TEMPLATE_ID -> {
                 TradePageRead read = new TradePageRead(history, step, frame.decode(new TradeQueryDecoder()));
                 queueRead(step, read.isRangeEmpty() ? ROWS_PER_LOOKUP : countPageRows(), read::start);

@@ -1,5 +1,8 @@
 package dev.mulberry.node.gateway;
 
+import dev.mulberry.node.access.AccessQueue;
+import dev.mulberry.node.runtime.RateLimiter;
+
 /** What all sessions of one account use of one gateway loop. Plain data. */
 final class AccountUsage {
     /** Indexed by {@link ClientResource}. Only {@link MemoryLimit} changes it. */
@@ -15,4 +18,11 @@ final class AccountUsage {
     long inputRowCount;
 
     long inputPollNumber;
+
+    /** Limit the account's records in the access log. */
+    final RateLimiter refusalLimiter = new RateLimiter(AccessQueue.BURST);
+
+    final RateLimiter logonLimiter = new RateLimiter(AccessQueue.BURST);
+
+    int accessSearchCount;
 }

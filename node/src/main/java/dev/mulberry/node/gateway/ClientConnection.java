@@ -23,4 +23,9 @@ public interface ClientConnection {
 
     /** Stops or resumes reading. A runtime whose clients send a bounded amount may ignore it. */
     default void setInputPaused(boolean paused) {}
+
+    /** Returns the client's IP address and port, or an empty string if the runtime has none. */
+    default String getRemoteAddress() {
+        return "";
+    }
 }

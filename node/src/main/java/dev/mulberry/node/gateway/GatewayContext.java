@@ -1,5 +1,6 @@
 package dev.mulberry.node.gateway;
 
+import dev.mulberry.node.access.AccessLog;
 import dev.mulberry.node.feed.BatchWriter;
 import dev.mulberry.node.feed.ReportWriter;
 import dev.mulberry.node.runtime.BackgroundScheduler;
@@ -23,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** What the parts of one gateway loop share. */
 final class GatewayContext {
@@ -53,6 +55,7 @@ final class GatewayContext {
     private final LoopContext loop;
     private final LeaderRouter router;
     private final FillTimer fillTimer;
+    private final AccessRecorder accessRecorder;
 
     @SuppressWarnings("UnusedVariable") // See keepLoadedValue.
     private long prefetchSink;
@@ -62,7 +65,8 @@ final class GatewayContext {
     private long replayingShardMask;
     private BatchWriter sharedBatch = new BatchWriter();
 
-    GatewayContext(NodeContext node, LoopContext loop) {
+    GatewayContext(NodeContext node, LoopContext loop, AccessLog accessLog) {
+        accessRecorder = new AccessRecorder(this, accessLog);
         fillTimer = new FillTimer(loop);
         this.node = node;
         this.pacer = new Pacer(BATCHES_PER_ROUND_TRIP, node::getSiteNodeCount);
@@ -238,6 +242,10 @@ final class GatewayContext {
         return router;
     }
 
+    AccessRecorder getAccessRecorder() {
+        return accessRecorder;
+    }
+
     FillTimer getFillTimer() {
         return fillTimer;
     }
@@ -251,6 +259,16 @@ final class GatewayContext {
     }
 
     void rejectRequest(Session session, long requestId, Rejection rejection, EarlierCopy earlierCopy) {
+        rejectRequest(session, requestId, rejection, earlierCopy, /* command= */ null);
+    }
+
+    private void rejectRequest(
+            Session session,
+            long requestId,
+            Rejection rejection,
+            EarlierCopy earlierCopy,
+            @Nullable PendingCommand command) {
+        accessRecorder.recordRefusal(session, requestId, rejection, command);
         LongAdder counter = rejectionCounters.get(rejection.getReason());
         if (counter == null) {
             counter = getCounter(
@@ -282,7 +300,8 @@ final class GatewayContext {
                                     "one shard refused a part of the mass cancel as " + rejection.getReason()
                                             + ", and the rest may have run")
                             : rejection,
-                    earlierCopy);
+                    earlierCopy,
+                    command);
         }
         if (massCancel != null) {
             massCancel.refused = true;

@@ -1,5 +1,6 @@
 package dev.mulberry.node.gateway;
 
+import dev.mulberry.node.access.AccessLog;
 import dev.mulberry.node.control.OperatorRelay;
 import dev.mulberry.node.feed.BatchReader;
 import dev.mulberry.node.feed.codec.FeedBatchDecoder;
@@ -12,6 +13,7 @@ import dev.mulberry.node.runtime.LoopRole;
 import dev.mulberry.node.runtime.MessageHeaders;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.protocol.AccessLogQueryDecoder;
 import dev.mulberry.protocol.AmendDecoder;
 import dev.mulberry.protocol.BookQueryDecoder;
 import dev.mulberry.protocol.CancelDecoder;
@@ -35,6 +37,7 @@ import dev.mulberry.protocol.PendingSitesQueryDecoder;
 import dev.mulberry.protocol.PostDecoder;
 import dev.mulberry.protocol.QuotaQueryDecoder;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.RequestHistoryQueryDecoder;
 import dev.mulberry.protocol.RequestIdQueryDecoder;
 import dev.mulberry.protocol.RequestStatusQueryDecoder;
 import dev.mulberry.protocol.SelectShardsDecoder;
@@ -62,12 +65,12 @@ public final class GatewayLoop implements ClientAcceptor {
     private static final Logger LOGGER = LoggerFactory.getLogger(GatewayLoop.class);
 
     private final List<ShardChannel> channels = new ArrayList<>();
-    private final Frame sharedFrame = new Frame();
     private final BatchReader reader = new BatchReader();
     private final FeedBatchDecoder feedBatch = new FeedBatchDecoder();
     private final LeaderAnnouncementDecoder announcement = new LeaderAnnouncementDecoder();
     private final LoopContext loop;
     private final GatewayContext context;
+    private final AccessRecorder access;
     private final QueryRouter queryRouter;
     private final BookSubscriptions books;
     private final HeartbeatResponder heartbeats;
@@ -78,9 +81,10 @@ public final class GatewayLoop implements ClientAcceptor {
     private final BooleanSupplier partialReachability = this::reachesOnlySomeNodes;
     private long channelDeadlineNanos;
 
-    public GatewayLoop(NodeContext node, LoopContext loop) {
+    public GatewayLoop(NodeContext node, LoopContext loop, AccessLog accessLog) {
         this.loop = loop;
-        context = new GatewayContext(node, loop);
+        context = new GatewayContext(node, loop, accessLog);
+        access = context.getAccessRecorder();
         queryRouter = new QueryRouter(context, channels);
         SessionQueries sessionQueries = new SessionQueries(context, channels, queryRouter);
         for (int shardId = 0; shardId < node.getTopology().getShardCount(); shardId++) {
@@ -97,7 +101,7 @@ public final class GatewayLoop implements ClientAcceptor {
     @Override
     public ClientConnectionListener acceptConnection(ClientConnection connection) {
         Session session = sessions.openSession(connection);
-        return new SessionInput(context, session, connection, sharedFrame, new FrameDispatcher(session));
+        return new SessionInput(context, session, connection, access.getSharedFrame(), new FrameDispatcher(session));
     }
 
     @Override
@@ -229,7 +233,12 @@ public final class GatewayLoop implements ClientAcceptor {
                 return;
             }
             if (session.isAuthenticated()) {
-                dispatchFrame(frame);
+                access.setDispatchingSession(session);
+                try {
+                    dispatchFrame(frame);
+                } finally {
+                    access.setDispatchingSession(null);
+                }
             } else if (frame.getTemplateId() == LogonDecoder.TEMPLATE_ID) {
                 sessions.onLogon(session, frame);
             } else {
@@ -265,6 +274,8 @@ public final class GatewayLoop implements ClientAcceptor {
                 case TradeQueryDecoder.TEMPLATE_ID -> queries.onTradeQuery(session, frame);
                 case OpenRequestQueryDecoder.TEMPLATE_ID -> queries.onOpenRequestQuery(session, frame);
                 case OperatorCancelDecoder.TEMPLATE_ID -> queries.onOperatorCancel(session, frame);
+                case RequestHistoryQueryDecoder.TEMPLATE_ID -> queries.onRequestHistoryQuery(session, frame);
+                case AccessLogQueryDecoder.TEMPLATE_ID -> access.onAccessLogQuery(session, frame);
                 case OperatorRequestDecoder.TEMPLATE_ID -> operatorRequests.onChunk(frame);
                 default -> {
                     // A message of a newer schema version.

@@ -28,6 +28,7 @@ import dev.mulberry.protocol.PendingSitesQueryDecoder;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.QuotaQueryDecoder;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.RequestHistoryQueryDecoder;
 import dev.mulberry.protocol.RequestIdQueryDecoder;
 import dev.mulberry.protocol.RequestStatusQueryDecoder;
 import dev.mulberry.protocol.RiskRules;
@@ -158,6 +159,15 @@ final class QueryHandler {
         Call call = new Call(
                 session, query, query.queryId(), Cursor.of(query::cursor).advanceTo(after));
         call.routeToShard(query.shard(), query.instrumentId(), rejection);
+    }
+
+    void onRequestHistoryQuery(Session session, Frame frame) {
+        RequestHistoryQueryDecoder query = frame.decode(new RequestHistoryQueryDecoder());
+        Cursor after = Cursor.of(query::after);
+        Rejection rejection = selectFirst(
+                RequestValidator.checkRequestId("requestId", query.requestId()), RequestValidator.checkCursor(after));
+        new Call(session, query, query.queryId(), Cursor.of(query::cursor).advanceTo(after))
+                .routeByInstrument(query.instrumentId(), rejection);
     }
 
     void onTradeQuery(Session session, Frame frame) {

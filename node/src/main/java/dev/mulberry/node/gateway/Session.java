@@ -396,6 +396,10 @@ final class Session extends ReportStreams {
         return closed;
     }
 
+    String getRemoteAddress() {
+        return connection.getRemoteAddress();
+    }
+
     void logOut(Reason reason, String detail) {
         if (!closed) {
             FrameWriter writer = getWriter();

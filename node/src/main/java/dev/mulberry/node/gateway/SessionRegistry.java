@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The life cycle of a loop's sessions: logon, report subscription, timers, the flush after each poll, and closing. */
 final class SessionRegistry {
@@ -84,22 +85,28 @@ final class SessionRegistry {
         Account account = referenceData.findAccount(logon.account());
         int intervalMillis = logon.heartbeatIntervalMillis();
         if (logon.protocolVersion() != Protocol.VERSION) {
-            session.logOut(
+            refuseLogon(
+                    session,
+                    account,
                     Reason.UNSUPPORTED_VERSION,
                     "protocolVersion must be " + Protocol.VERSION + ", not " + logon.protocolVersion());
         } else if (intervalMillis < 1 || intervalMillis > MAX_HEARTBEAT_INTERVAL_MILLIS) {
-            session.logOut(
+            refuseLogon(
+                    session,
+                    account,
                     Reason.INVALID_ARGUMENT,
                     "heartbeatIntervalMillis must be 1 to " + MAX_HEARTBEAT_INTERVAL_MILLIS + ", not "
                             + intervalMillis);
         } else if (account == null && !referenceData.isLoaded()) {
-            session.logOut(Reason.UNAVAILABLE, NOT_LOADED_DETAIL);
+            refuseLogon(session, account, Reason.UNAVAILABLE, NOT_LOADED_DETAIL);
         } else if (account == null || !account.secretHash().matchesSecret(logon.secret())) {
             context.getCounter("gateway_authentication_failures").increment();
-            session.logOut(Reason.AUTHENTICATION_FAILED, "the account or the secret is wrong");
+            refuseLogon(session, account, Reason.AUTHENTICATION_FAILED, "the account or the secret is wrong");
         } else if (context.getNode().isDraining() && !AccountRoles.readsAllAccounts(account.role())) {
-            session.logOut(Reason.SHUTTING_DOWN, DRAINING_DETAIL);
-        } else if (!session.logOutIfDisabledOperator(account, referenceData)) {
+            refuseLogon(session, account, Reason.SHUTTING_DOWN, DRAINING_DETAIL);
+        } else if (session.logOutIfDisabledOperator(account, referenceData)) {
+            context.getAccessRecorder().recordRefusedLogon(session, account, Reason.ACCOUNT_DISABLED, "");
+        } else {
             acceptLogon(session, account, intervalMillis, frame.getSchemaVersion());
         }
     }
@@ -167,14 +174,20 @@ final class SessionRegistry {
         return !context.getNode().isWarmingUp();
     }
 
+    private void refuseLogon(Session session, @Nullable Account account, Reason reason, String detail) {
+        context.getAccessRecorder().recordRefusedLogon(session, account, reason, detail);
+        session.logOut(reason, detail);
+    }
+
     private void acceptLogon(Session session, Account account, int heartbeatIntervalMillis, int schemaVersion) {
         Rejection rejection =
                 context.getMemoryLimit(ClientResource.CONNECTIONS).acquireUnit(context.getUsage(account.id()));
         if (rejection != null) {
-            session.logOut(rejection.getReason(), rejection.getDetail());
+            refuseLogon(session, account, rejection.getReason(), rejection.getDetail());
             return;
         }
         session.setAccount(account);
+        context.getAccessRecorder().recordLogon(session, schemaVersion);
         session.setHeartbeatInterval(heartbeatIntervalMillis);
         session.recordInput(context.getNowNanos());
         Topology topology = context.getNode().getTopology();

@@ -27,9 +27,12 @@ class EventJsonWriterTest {
                 .set(EventField.REASON, Reason.SOLD_OUT.value());
         Map<String, Object> expected = new LinkedHashMap<>(Map.of("wall_nanos", 0));
         expected.putAll(event.toFieldMap());
+        if (type == EventType.FILL_BUSTED) {
+            expected.put("fill_id", "a0-0-0");
+        }
         EventJsonWriter writer = new EventJsonWriter();
 
-        int length = writer.writeFields(event, /* isMakerView= */ false);
+        int length = writer.writeFields(event, /* shard= */ 0, /* isMakerView= */ false);
 
         assertThat(writer.getBuffer().getStringWithoutLengthAscii(0, length))
                 .isEqualTo(new ObjectMapper().writeValueAsString(expected));
@@ -41,7 +44,7 @@ class EventJsonWriterTest {
         Event fill = new Event().reset(EventType.FILL).set(EventField.SIDE, orderSide.value());
         EventJsonWriter writer = new EventJsonWriter();
 
-        int length = writer.writeFields(fill, /* isMakerView= */ true);
+        int length = writer.writeFields(fill, /* shard= */ 0, /* isMakerView= */ true);
 
         assertThat(writer.getBuffer().getStringWithoutLengthAscii(0, length))
                 .contains("\"side\":\"" + dealerSide + "\"")

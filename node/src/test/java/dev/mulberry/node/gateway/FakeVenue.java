@@ -3,6 +3,7 @@ package dev.mulberry.node.gateway;
 import dev.mulberry.clock.ClockGuard;
 import dev.mulberry.clock.TimeSource;
 import dev.mulberry.engine.CommandWriter;
+import dev.mulberry.node.access.AccessLog;
 import dev.mulberry.node.reference.Account;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.reference.SecretHash;
@@ -18,9 +19,11 @@ import dev.mulberry.node.runtime.Transport;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.storage.ManualExecutor;
+import dev.mulberry.storage.file.MemoryFileSystem;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -62,6 +65,7 @@ final class FakeVenue implements TimeSource, Transport {
 
     private record Message(int source, int destination, DirectBuffer bytes) {}
 
+    private final Map<String, MemoryFileSystem> accessDisksByNode = new HashMap<>();
     private final ManualExecutor gatewayExecutor = new ManualExecutor();
     private final ArrayDeque<Message> messages = new ArrayDeque<>();
     private final Map<Integer, NodeContext> nodesById = new TreeMap<>();
@@ -90,7 +94,9 @@ final class FakeVenue implements TimeSource, Transport {
             NodeContext node = new NodeContext(nodeId, topology, settings, new ClockGuard(this), createReferenceData());
             LoopContext loop = new FixedLoopContext(Address.ofGateway(nodeId, 0), this, this, gatewayExecutor, random);
             nodesById.put(nodeId, node);
-            gatewaysByNodeId.put(nodeId, new GatewayLoop(node, loop));
+            gatewaysByNodeId.put(
+                    nodeId,
+                    new GatewayLoop(node, loop, new AccessLog(node, loop, getAccessDisk(NodeId.formatName(nodeId)))));
         }
         for (int i = 0; i < 3 * SHARD_COUNT; i++) {
             leaders.add(new FakeLeader(this, i / SHARD_COUNT, i % SHARD_COUNT));
@@ -134,7 +140,9 @@ final class FakeVenue implements TimeSource, Transport {
 
     /** Opens a connection to a second gateway loop, which is never polled. */
     FakeClient openConnectionToNewLoop(String nodeName) {
-        return new FakeClient(meter, new GatewayLoop(getNode(NodeId.parseName(nodeName)), createLoopContext(nodeName)));
+        NodeContext node = getNode(NodeId.parseName(nodeName));
+        LoopContext loop = createLoopContext(nodeName);
+        return new FakeClient(meter, new GatewayLoop(node, loop, createAccessLog(node, loop)));
     }
 
     /** Returns the context of a node's second gateway loop. */
@@ -269,5 +277,19 @@ final class FakeVenue implements TimeSource, Transport {
                         .mapToObj(id -> new Instrument(id, "BOND" + id, id % SHARD_COUNT))
                         .toList())
                 .withVersion(1);
+    }
+
+    static AccessLog createAccessLog(NodeContext node, LoopContext loop) {
+        return new AccessLog(node, loop, new MemoryFileSystem());
+    }
+
+    GatewayContext createGatewayContext(String nodeName) {
+        NodeContext node = getNode(NodeId.parseName(nodeName));
+        LoopContext loop = createLoopContext(nodeName);
+        return new GatewayContext(node, loop, createAccessLog(node, loop));
+    }
+
+    MemoryFileSystem getAccessDisk(String nodeName) {
+        return accessDisksByNode.computeIfAbsent(nodeName, _ -> new MemoryFileSystem());
     }
 }

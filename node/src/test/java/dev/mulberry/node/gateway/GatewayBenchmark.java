@@ -86,8 +86,8 @@ public final class GatewayBenchmark implements TimeSource, Transport {
                 settings,
                 new ClockGuard(this),
                 createReferenceData());
-        gateway = new GatewayLoop(
-                node, new FixedLoopContext(Address.ofGateway(nodeId, 0), this, this, null, random.split(), 1));
+        FixedLoopContext loop = new FixedLoopContext(Address.ofGateway(nodeId, 0), this, this, null, random.split(), 1);
+        gateway = new GatewayLoop(node, loop, FakeVenue.createAccessLog(node, loop));
         for (int shardId = 0; shardId < SHARD_COUNT; shardId++) {
             leaders.add(new ScriptedLeader(DEALER_COUNT, 75_000_000));
             int length = new LeaderAnnouncementEncoder()

@@ -2,7 +2,6 @@ package dev.mulberry.node.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.protocol.HeartbeatEncoder;
 import java.util.ArrayList;
@@ -61,8 +60,7 @@ class WriteBurstTest {
 
     @Test
     void aSessionThatClosesWhileBothKindsOfItsOutputWaitIsRemovedOnce() {
-        GatewayContext context =
-                new GatewayContext(venue.getNode(NodeId.parseName("a3")), venue.createLoopContext("a3"));
+        GatewayContext context = venue.createGatewayContext("a3");
         List<Session> sessions = Stream.generate(() -> new Session(context, venue.openConnection("a3")))
                 .limit(WriteScheduler.MAX_URGENT_WRITE_COUNT + 1)
                 .toList();
@@ -82,8 +80,7 @@ class WriteBurstTest {
     @ParameterizedTest
     @CsvSource({"9000, 0", "16000, 151"})
     void aBusyNodeDelaysConfirmationsOnlyAtAHighReadRate(int readsPerSecond, long expectedDelayMillis) {
-        GatewayContext context =
-                new GatewayContext(venue.getNode(NodeId.parseName("a3")), venue.createLoopContext("a3"));
+        GatewayContext context = venue.createGatewayContext("a3");
         WriteScheduler scheduler = context.getWriteScheduler();
         scheduler.updatePressure(1, 0, venue.getMonotonicNanos());
         IntStream.range(0, readsPerSecond).forEach(_ -> scheduler.recordRead());

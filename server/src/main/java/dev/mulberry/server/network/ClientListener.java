@@ -7,6 +7,7 @@ import dev.mulberry.server.loop.LoopGroup;
 import dev.mulberry.server.loop.LoopThread;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
@@ -68,7 +69,10 @@ public final class ClientListener {
             int loopNumber = Math.floorMod(
                     assignedCount.getAndIncrement(), loops.getLoopCounts().gatewayLoopCount());
             LoopThread thread = loops.getThread(Address.ofGateway(loops.getNodeId(), loopNumber));
-            handOver(channel, new GatewayConnection(thread));
+            String remoteAddress = channel.remoteAddress() instanceof InetSocketAddress address
+                    ? NetUtil.toSocketAddressString(address)
+                    : "";
+            handOver(channel, new GatewayConnection(thread, remoteAddress));
         }
 
         @Override

@@ -12,8 +12,16 @@ import org.jspecify.annotations.Nullable;
 final class GatewayConnection extends LoopConnection implements ClientConnection {
     private @Nullable ClientConnectionListener listener;
 
-    GatewayConnection(LoopThread thread) {
+    private final String remoteAddress;
+
+    GatewayConnection(LoopThread thread, String remoteAddress) {
         super(thread);
+        this.remoteAddress = remoteAddress;
+    }
+
+    @Override
+    public String getRemoteAddress() {
+        return remoteAddress;
     }
 
     @Override

@@ -4,11 +4,13 @@ import static dev.mulberry.simulator.runtime.Violation.require;
 
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.Request;
+import dev.mulberry.engine.PostingQuota;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventCodec;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.settings.EngineSettings;
+import dev.mulberry.engine.site.Counterparties;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.NodeId;
@@ -44,6 +46,7 @@ public final class Checkers {
     private final AnswerChecker answerChecker = new AnswerChecker(logs);
     private final StoppedPostingChecker stoppedPostingChecker = new StoppedPostingChecker();
     private final DeadlineChecker deadlineChecker = new DeadlineChecker();
+    private final OrderRecordChecker orderRecordChecker = new OrderRecordChecker();
     private final MassCancelModel massCancelModel;
     private final MassCancelChecker massCancelChecker;
     private final DisconnectChecker disconnectChecker;
@@ -132,6 +135,10 @@ public final class Checkers {
         return deadlineChecker;
     }
 
+    OrderRecordChecker getOrderRecordChecker() {
+        return orderRecordChecker;
+    }
+
     RequestChecker getRequestChecker() {
         return requestChecker;
     }
@@ -146,6 +153,7 @@ public final class Checkers {
     void recordRequest(TrackedRequest<?> tracked, long firstIdOfSession) {
         requestChecker.recordRequest(tracked, scheduler.getWallNanos());
         matchingChecker.recordRequest(tracked);
+        orderRecordChecker.recordRequest(tracked.getAccountId(), tracked.getRequest());
         massCancelChecker.recordSend(tracked.getAccountId(), tracked.getRequest(), firstIdOfSession);
         deadlineChecker.recordRequest(tracked);
     }
@@ -242,6 +250,8 @@ public final class Checkers {
             matchingChecker.checkCommit(committed, shard.getEngine());
             timestampChecker.checkCommit(getViewKey(), committed, scheduler.getWallNanos());
             requestChecker.checkCommit(committed);
+            orderRecordChecker.checkCommit(
+                    committed, shard.getEngine().getRulesVersion(), () -> listPermittedPostings(committed.event()));
             operatorCommands.recordCommit(getViewKey(), shard);
             massCancelModel.recordApplication(getViewKey(), committed);
             massCancelChecker.checkCommit(getViewKey(), committed);
@@ -266,6 +276,14 @@ public final class Checkers {
                             && quota.requestId() == event.getRequestId()
                             && quota.state() != PostingState.CANCEL_PENDING
                             && (quota.state() != PostingState.SUSPENDED || !logs.hasEventsOfEarlierRules()));
+        }
+
+        private List<PostingQuota> listPermittedPostings(Event fill) {
+            Counterparties counterparties = shard.getEngine().getCounterparties();
+            int firmId = counterparties.getFirmId(fill.getAccountId());
+            return shard.getEngine().getPostingQuotas(fill.getInstrumentId(), 0, Integer.MAX_VALUE).stream()
+                    .filter(quota -> !counterparties.isBlocked(firmId, quota.accountId()))
+                    .toList();
         }
 
         private TimestampChecker.ViewKey getViewKey() {

@@ -134,8 +134,10 @@ public final class SessionChecker implements SessionListener {
         checkers.getDeadlineChecker().recordExpiry(new RequestKey(accountId, request.requestId()), trueWallNanos);
     }
 
-    /** Returns the checker for other processes of this account that all send the id of {@code request} to {@code site}. */
-    public CollisionChecker trackCollision(Request request, int site) {
+    /** Returns the checker for other processes of this account that send {@code requests}, which share an id, to {@code site}. */
+    public CollisionChecker trackCollision(List<Request> requests, int site) {
+        Request request = requests.getFirst();
+        requests.forEach(copy -> checkers.getOrderRecordChecker().recordRequest(accountId, copy));
         TrackedRequest<Request> tracked = new TrackedRequest<>(request, accountId, site, logs.createLossTest());
         recorder.recordOccurrence("collision.requests", tracked);
         checkers.recordRequest(tracked, /* firstIdOfSession= */ request.requestId());

@@ -8,6 +8,7 @@ import dev.mulberry.client.model.Request;
 import dev.mulberry.client.session.MovePolicy;
 import dev.mulberry.node.reference.Account;
 import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.ClientReference;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Side;
@@ -204,7 +205,14 @@ public final class RandomWorkload implements MassCancelWorkload.Trading {
         long quantity = drawPostingQuantity();
         int suspendAfterMillis = random.nextInt(8) == 0 ? random.nextInt(500, 2000) : 0;
         return new Post(
-                requestId, instrument, drawSide(), drawPrice(), quantity, drawMinimum(quantity), suspendAfterMillis);
+                        requestId,
+                        instrument,
+                        drawSide(),
+                        drawPrice(),
+                        quantity,
+                        drawMinimum(quantity),
+                        suspendAfterMillis)
+                .withClientReference(createReference(requestId));
     }
 
     private Order createOrder(long requestId, Instrument instrument) {
@@ -212,16 +220,23 @@ public final class RandomWorkload implements MassCancelWorkload.Trading {
         TimeInForce timeInForce = TIMES_IN_FORCE[random.nextInt(TIMES_IN_FORCE.length)];
         int quotaWaitMillis = QUOTA_WAITS_MILLIS[random.nextInt(QUOTA_WAITS_MILLIS.length)];
         return new Order(
-                requestId,
-                instrument,
-                drawSide(),
-                drawPrice(),
-                quantity,
-                drawMinimum(quantity),
-                timeInForce,
-                quotaWaitMillis,
-                // The price levels are closer than one basis point, so only a bound of 0 restricts an order.
-                quantity / lotSize % 2 == 0 ? 0 : Protocol.DEFAULT_PRICE_PROTECTION_BPS);
+                        requestId,
+                        instrument,
+                        drawSide(),
+                        drawPrice(),
+                        quantity,
+                        drawMinimum(quantity),
+                        timeInForce,
+                        quotaWaitMillis,
+                        // The price levels are closer than one basis point, so only a bound of 0 restricts an order.
+                        quantity / lotSize % 2 == 0 ? 0 : Protocol.DEFAULT_PRICE_PROTECTION_BPS)
+                .withClientReference(createReference(requestId));
+    }
+
+    /** Half of the requests have one, and a few of those the longest texts. */
+    private static ClientReference createReference(long requestId) {
+        String parties = requestId % 16 == 0 ? "é".repeat(ClientReference.MAX_TEXT_BYTES / 2) : "";
+        return requestId % 2 == 0 ? new ClientReference("\"id\" " + requestId, parties, parties) : ClientReference.NONE;
     }
 
     private long drawPostingQuantity() {

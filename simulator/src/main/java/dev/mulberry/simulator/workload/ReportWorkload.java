@@ -6,6 +6,7 @@ import dev.mulberry.client.history.EventToken;
 import dev.mulberry.client.history.HistorySource;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.OpenRequest;
+import dev.mulberry.client.model.Party;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.ReportFilter;
 import dev.mulberry.client.model.Trade;
@@ -24,6 +25,7 @@ import dev.mulberry.protocol.AccountRoles;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.simulator.check.CommittedLogs;
+import dev.mulberry.simulator.check.RecordReadChecker;
 import dev.mulberry.simulator.check.ReportChecker;
 import dev.mulberry.simulator.runtime.Cluster;
 import dev.mulberry.simulator.runtime.SessionDriver;
@@ -50,6 +52,7 @@ public final class ReportWorkload {
     private final ReferenceData referenceData;
     private final Account reader;
     private final ReportChecker checker;
+    private final RecordReadChecker recordChecker;
     private final Supplier<String> siteChooser;
     private final int site;
 
@@ -74,6 +77,7 @@ public final class ReportWorkload {
         random = cluster.getScheduler().getRandom();
         checker = new ReportChecker(
                 logs, reader, referenceData.getAccounts(), cluster.getSettings().getSiteCount());
+        recordChecker = new RecordReadChecker(logs, reader);
         site = NodeId.parseSiteName(siteChooser.get());
         SessionOptions options = SessionOptions.of(reader.name(), Cluster.SECRET);
         reports = createReports(new SessionDriver(
@@ -170,9 +174,36 @@ public final class ReportWorkload {
                                         selection,
                                         trades.size());
                         checker.checkTrades(selection, trades, tradeReader.getCompleteThroughTimestamp());
+                        if (!trades.isEmpty()) {
+                            readOrderRecord(trades.get(random.nextInt(trades.size())));
+                        }
                         scheduleRead();
                     });
                 });
+    }
+
+    /** Reads what {@code explain} does, for a side of {@code trade} whose account the reader may see. */
+    private void readOrderRecord(Trade trade) {
+        boolean selectsBuyer =
+                trade.seller().account().isEmpty() || (!trade.buyer().account().isEmpty() && random.nextBoolean());
+        Party party = selectsBuyer ? trade.buyer() : trade.seller();
+        long requestId = selectsBuyer ? trade.buyerRequestId() : trade.sellerRequestId();
+        awaitResult(reports.readRequestHistory(party.account(), trade.instrument(), requestId), _ -> {}, events -> {
+            cluster.getRecorder().recordOccurrence("reports.request_histories", requestId, events.size());
+            recordChecker.checkRequestHistory(
+                    party.accountId(),
+                    requestId,
+                    events,
+                    trade.fillId(),
+                    cluster.getSettings().mayArchive(0, Long.MAX_VALUE));
+        });
+        String account = random.nextBoolean() ? party.account() : "";
+        awaitResult(reports.readAccessLog(account, /* requestId= */ 0, /* minTimestamp= */ 0), _ -> {}, page -> {
+            cluster.getRecorder()
+                    .recordOccurrence(
+                            "reports.access_logs", account, page.records().size());
+            recordChecker.checkAccessLog(account, page.records());
+        });
     }
 
     /** Each round has a new session, as a restarted command does. A round that outlasts its session fails, and keeps what it has delivered. */

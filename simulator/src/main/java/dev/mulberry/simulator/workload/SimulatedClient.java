@@ -180,7 +180,7 @@ public final class SimulatedClient {
 
     /** Has one new process of this account send each of {@code requests}, which share a generated id, at most {@code maxGap} apart. */
     void sendFromCollidingProcesses(List<Request> requests, Duration maxGap) {
-        CollisionChecker collisionChecker = checker.trackCollision(requests.getFirst(), site);
+        CollisionChecker collisionChecker = checker.trackCollision(requests, site);
         Scheduler scheduler = cluster.getScheduler();
         List<SessionDriver> sessions = new ArrayList<>();
         for (Request request : requests) {

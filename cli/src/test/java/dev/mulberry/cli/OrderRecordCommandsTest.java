@@ -1,0 +1,139 @@
+package dev.mulberry.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.testbed.cluster.Fault;
+import dev.mulberry.testbed.cluster.LocalCluster;
+import dev.mulberry.testbed.cluster.LocalClusterOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Explains and busts trades at three real sites. Each test has its own instrument. */
+@Timeout(180)
+class OrderRecordCommandsTest {
+    private static final String SECRET = "a-secret-for-the-test-accounts";
+
+    @TempDir
+    static Path directory;
+
+    private static LocalCluster cluster;
+    private static ClusterCommands commands;
+    private static int fileCount;
+
+    @BeforeAll
+    static void startVenue() throws Exception {
+        cluster = LocalCluster.start(LocalClusterOptions.builder(directory.resolve("cluster"))
+                .nodesPerSite(1)
+                .replicaCount(1)
+                .shardCount(2)
+                .maxClockOffset(Duration.ZERO)
+                .nodeSetting("cores", "1")
+                .nodeSetting("max_warm_up_seconds", "0")
+                .build());
+        cluster.waitUntilReady(Duration.ofMinutes(2));
+        commands = new ClusterCommands(cluster);
+        Files.writeString(directory.resolve("secret"), SECRET);
+        commands.repeatUntilSuccessful("policy policy=static park_percent=0");
+        commands.repeatUntilSuccessful(
+                "instruments load " + writeFile("symbol,tick_size\nPRICED,\nTICKED,0.25\nBUSTED,\nSPLIT,\n"));
+        commands.repeatUntilSuccessful("accounts load "
+                + writeFile(
+                        "account,role,secret\nbank,dealer,%1$s\nfund,trader,%1$s\nother,trader,%1$s\nauditor,viewer,%1$s\n"
+                                .formatted(SECRET)));
+    }
+
+    @AfterAll
+    static void stopVenue() {
+        cluster.close();
+    }
+
+    @Test
+    void explainAndTheExportStateTheTermsAndWhyEachFillGotItsPrice() throws Exception {
+        runAs("bank", "post PRICED --side sell --price 100 --quantity 300 --request-id 1 --client-order-id quote-1");
+        runAs("bank", "post PRICED --side sell --price 100.04 --quantity 900 --request-id 2");
+        waitUntilStable();
+        runAs(
+                "fund",
+                "order PRICED --side buy --price 100.25 --quantity 150 --request-id 3 --site b"
+                        + " --client-order-id =1+1,\"é\" --client-account book~7 --parties alice");
+
+        assertThat(runAs("auditor", "explain PRICED 3 --site c").lines().skip(1))
+                .map(line -> line.replaceAll("^\\S+ +\\S+ +", "").replaceAll(" +", " "))
+                .containsExactly(
+                        "fund ORDER Buy 150 at the limit 100.25, IOC, quota wait 250 ms, price protection 5 bps, client order id \"=1+1,\\\"é\\\"\", client account \"book 7\", parties \"alice\".",
+                        "fund FILL Bought 100 at 100, the price of posting 1 of bank; 50 left. Site b knew no better price that the account could trade.",
+                        "fund FILL Bought 50 at 100.04, the price of posting 2 of bank; 0 left. It passed over 100, 4 bps better: site b had no usable share of it, and the difference is within the order's protection bound of 5 bps.");
+        assertThat(runAs("bank", "explain PRICED 1 --json"))
+                .contains("quote-1", "Traded 100 at 100")
+                .doesNotContain("alice", "limit_price");
+        assertThat(runAs("fund", "explain PRICED 3")).contains("alice").doesNotContain("quote-1", "bank");
+        commands.assertFails("explain PRICED 3" + formatLogon("other"), "no record of request 3");
+        commands.assertFails("explain PRICED 3 --for fund" + formatLogon("other"), "NOT_PERMITTED");
+
+        Path export = waitUntilStable();
+        assertThat(Files.readString(export))
+                .contains(
+                        ",note\r\n",
+                        ",100.25,150,IOC,250,5,\"'=1+1,\"\"é\"\"\",book 7,alice,,,,\r\n",
+                        ",100,WITHIN_BOUND,,\r\n");
+    }
+
+    @Test
+    void refusalAndLogonAreFoundFromAnotherSiteAndAfterARestart() throws Exception {
+        commands.assertFails(
+                "order TICKED --side sell --price 99.1 --quantity 5 --site c --client-order-id off-tick"
+                        + formatLogon("other"),
+                "INVALID_PRICE");
+        List<String> records =
+                runAs("auditor", "access-log --for other --json").lines().toList();
+        assertThat(records).anyMatch(line -> line.contains("\"LOGON\"") && line.contains("\"address\":\"127.0.0.1:"));
+        String requestId = records.stream()
+                .filter(line -> line.contains("off-tick"))
+                .map(line -> AccessRecords.parseObject(line).path("request_id").asText())
+                .findFirst()
+                .orElseThrow();
+
+        cluster.applyFault(new Fault(Fault.Kind.KILL, "c1"));
+        try {
+            commands.assertFails("explain TICKED " + requestId, "the records of node c1 are missing");
+        } finally {
+            cluster.applyFault(new Fault(Fault.Kind.RESTART, "c1"));
+            cluster.waitUntilReady(Duration.ofMinutes(2));
+        }
+
+        assertThat(commands.repeatUntilSuccessful("explain TICKED " + requestId + formatLogon("other")))
+                .contains("node c1", "REFUSED", "INVALID_PRICE", "Sell 5 at the limit 99.1", "off-tick");
+        waitUntilStable();
+    }
+
+    /** Returns an export, which waits for the events of all sites. */
+    private static Path waitUntilStable() {
+        Path file = nameFile();
+        commands.runSuccessfully("history export " + file + " --wait 60");
+        return file;
+    }
+
+    private static String runAs(String account, String commandLine) {
+        return commands.runSuccessfully(commandLine + formatLogon(account));
+    }
+
+    private static String formatLogon(String account) {
+        return " --account " + account + " --secret-file " + directory.resolve("secret");
+    }
+
+    private static Path nameFile() {
+        return directory.resolve("file-" + fileCount++ + ".csv");
+    }
+
+    private static Path writeFile(String content) throws IOException {
+        return Files.writeString(nameFile(), content);
+    }
+}
