@@ -78,6 +78,7 @@ describes its own time. The [manual](../README.md#documentation) describes today
 | [What paces a busy shard loop?](decisions/commit-rounds.md) | Its log: one proposal and one packet per peer for each write | Yes |
 | [How are the threads of a node scheduled?](decisions/loop-scheduling.md) | No loop spins, followers use the loops' idle time, and intervals follow the round trip | Yes |
 | [What does a shard loop do first?](decisions/apply-scheduling.md) | Raft, then the entries that clients await | Yes |
+| [How do thousands of sessions reconnect?](decisions/handshake-queue.md) | Through a queue in the node and a limit in the client | Yes |
 | [When are checkpoints taken?](decisions/checkpoint-schedule.md) | Evenly spaced over the log | Yes |
 | [When do followers apply?](decisions/deferred-apply.md) | In rounds | No: [on the apply thread](decisions/loop-scheduling.md) |
 | [Who owns the sockets?](decisions/peer-transport.md) | The loops, with TLS in per-thread buffers | Yes |

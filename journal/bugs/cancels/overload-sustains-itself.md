@@ -36,7 +36,7 @@ only if that has closed, has had a rejection, or holds a mass cancel that needs 
 The listen queues held up to 4,077 connections, and a node worked through 200 to 400 handshakes a second, which all failed. It then computes each handshake after its client's timeout. Before the changes, that took as
 much CPU as the shard loop. With both changes a1 still failed 21,000 and 26,000 handshakes. This has no test.
 
-The design that should remove it, which is not built:
+The design that should remove it follows. [Its first two parts are built](../../decisions/handshake-queue.md), in another form; this overload was not run again with them.
 
 - The node accepts at once, queues the connections itself, serves the newest first, and closes those older than a few seconds before any cryptography.
 - The client's backoff after a logon timeout grows beyond its present 640 ms, with jitter, and a process limits its concurrent handshakes per node.

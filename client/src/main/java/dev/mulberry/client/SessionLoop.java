@@ -11,6 +11,7 @@ import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,6 +30,7 @@ final class SessionLoop {
     private final Path revokedKeysFile;
     private final CallQueue calls;
     private final SessionTimers timers = new SessionTimers();
+    private final Map<InetSocketAddress, HandshakeLimiter> limitersByAddress = new HashMap<>();
     private final SessionCodecs codecs = new SessionCodecs();
     private final Map<List<InetSocketAddress>, Integer> lastHomeIndexes = new ConcurrentHashMap<>();
 
@@ -88,9 +90,12 @@ final class SessionLoop {
 
             @Override
             public Connection openConnection(int nodeIndex, Listener listener) {
-                TlsConnection connection =
-                        new TlsConnection(nodeAddresses.get(nodeIndex), revokedKeysFile, eventLoop, listener, driver);
-                connection.connect(bootstrap, sslContext);
+                InetSocketAddress address = nodeAddresses.get(nodeIndex);
+                TlsConnection connection = new TlsConnection(address, revokedKeysFile, eventLoop, listener, driver);
+                connection.connect(
+                        bootstrap,
+                        sslContext,
+                        limitersByAddress.computeIfAbsent(address, unused -> new HandshakeLimiter(eventLoop)));
                 return connection;
             }
 

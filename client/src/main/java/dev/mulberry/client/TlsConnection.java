@@ -40,6 +40,7 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Connec
     private final Connector.Listener listener;
     private final SessionDriver driver;
 
+    private Runnable attemptRemover = () -> {};
     private @Nullable Channel channel;
     private @Nullable TlsStream stream;
 
@@ -56,7 +57,14 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Connec
         this.driver = driver;
     }
 
-    void connect(Bootstrap bootstrap, SslContext sslContext) {
+    /** Connects once {@code limiter} allows it. */
+    void connect(Bootstrap bootstrap, SslContext sslContext, HandshakeLimiter limiter) {
+        Runnable attempt = () -> openChannel(bootstrap, sslContext);
+        attemptRemover = () -> limiter.removeAttempt(attempt);
+        limiter.addAttempt(attempt);
+    }
+
+    private void openChannel(Bootstrap bootstrap, SslContext sslContext) {
         ChannelInitializer<Channel> initializer = new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel newChannel) {
@@ -84,6 +92,7 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Connec
 
     @Override
     public void close() {
+        endAttempt();
         if (stream != null) {
             stream.close();
         } else if (channel != null && channel.isOpen()) {
@@ -133,6 +142,11 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Connec
         reportFailure(cause != null ? cause : new ClosedChannelException());
     }
 
+    private void endAttempt() {
+        attemptRemover.run();
+        attemptRemover = () -> {};
+    }
+
     /** A revoked key fails only this connection, like a node that is down, so that the session continues at another node. */
     private boolean verifyKey(ChannelHandlerContext context) {
         try {
@@ -151,6 +165,7 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Connec
 
     /** No bytes can arrive before this, because a node sends nothing until it has received a logon. */
     private void openStream(Channel established, TlsHandover handover) {
+        endAttempt();
         established.pipeline().remove(this);
         stream = handover.openStream(eventLoop, this);
         try {
@@ -165,6 +180,7 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Connec
     private void reportFailure(Throwable cause) {
         if (!eventLoop.isShuttingDown()) {
             eventLoop.execute(() -> {
+                endAttempt();
                 listener.onClosed(describeFailure(cause));
                 driver.pollCore();
             });

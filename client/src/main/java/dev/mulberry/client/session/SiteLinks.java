@@ -268,7 +268,10 @@ final class SiteLinks implements GatewayLink.Owner {
         // A resent message can cause the same protocol error after each logon, whose frames reset failureCount.
         primaryDueNanos =
                 nowNanos + (refused && wasActive ? drawDelayNanos(MAX_BACKOFF_DOUBLINGS) : drawBackoffNanos());
-        urgentSpareDueNanos = primaryDueNanos;
+        // After every node has failed, all sessions of the site are reconnecting, and a second handshake would delay
+        // another's first.
+        boolean isSiteDown = failureCount >= connector.getNodeCount() && !handler.mayAwaitCancel();
+        urgentSpareDueNanos = primaryDueNanos + (isSiteDown ? FIRST_LOGON_TIMEOUT_NANOS : 0);
         spareDueNanos = drawSpreadTime(nowNanos);
 
         if (wasActive) {

@@ -250,8 +250,10 @@ public final class ReplicaHost implements Loop {
             diskProgressNanos = nowNanos;
         }
         if (position == durablePosition) {
+            storageMonitor.getSlowDiskDetector().recordWait(nowNanos - diskProgressNanos);
             return;
         }
+        storageMonitor.getSlowDiskDetector().recordCompletion();
         durablePosition = position;
         pipeline.onDurable(position);
     }

@@ -23,6 +23,7 @@ final class StorageMonitor {
     private final ReplicaHost host;
     private final List<Replica> replicas;
     private final List<StorageFault> faults = new ArrayList<>();
+    private final SlowDiskDetector slowDiskDetector = new SlowDiskDetector();
     private List<StorageFault> publishedFaults = List.of();
     private long diskHealthyNanos;
     private long archiveProgressCount;
@@ -32,6 +33,10 @@ final class StorageMonitor {
     StorageMonitor(ReplicaHost host, List<Replica> replicas) {
         this.host = host;
         this.replicas = replicas;
+    }
+
+    SlowDiskDetector getSlowDiskDetector() {
+        return slowDiskDetector;
     }
 
     boolean isDiskStalled() {
@@ -63,7 +68,9 @@ final class StorageMonitor {
             diskHealthyNanos = nowNanos;
         } else if (nowNanos - diskHealthyNanos >= DISK_TIMEOUT_NANOS) {
             faults.add(STALLED_DISK);
+            return;
         }
+        slowDiskDetector.findFault(nowNanos).ifPresent(faults::add);
     }
 
     private void checkHistory() {

@@ -51,7 +51,7 @@ public final class ClientListener {
     /** Returns the bound address. */
     public InetSocketAddress listen(HandshakeGroup handshakes, InetSocketAddress address, SslContext tls)
             throws IOException {
-        return handshakes.listen(address, tls, this::admitConnection);
+        return handshakes.listenWithQueue(address, tls, this::admitConnection, refusedConnections::increment);
     }
 
     private Handshake admitConnection(Channel channel) {

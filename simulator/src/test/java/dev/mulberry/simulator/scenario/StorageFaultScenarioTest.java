@@ -3,7 +3,9 @@ package dev.mulberry.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.model.Post;
+import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.check.TrackedRequest;
+import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
 import dev.mulberry.simulator.runtime.SimulatedNode;
@@ -11,6 +13,8 @@ import dev.mulberry.simulator.workload.SimulatedClient;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A fault of a node's storage stops no more than it must, and {@code status} names it for as long as it lasts. */
 class StorageFaultScenarioTest extends Scenario {
@@ -46,6 +50,31 @@ class StorageFaultScenarioTest extends Scenario {
         hang.heal();
         simulation.awaitReadiness();
         assertThat(listProblems()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 400})
+    void nodeWithASlowDiskStaysReadyAndIsNamed(int latencyMillis) {
+        startCluster(new Simulation(ClusterSettings.DEFAULT.withNodeCounts(3), 1, null));
+        postOffer(connectDealer("a"), 300);
+        SimulatedClient trader = connectTrader("a");
+        SimulatedNode node = getNode("a3");
+        node.setDiskLatency(Duration.ofMillis(latencyMillis));
+        buyOncePerSecond(trader, 21);
+
+        assertThat(node.getNode().isReady()).isTrue();
+        assertThat(listProblems()).singleElement().asString().startsWith("a3: its disk is slow");
+
+        node.setDiskLatency(SimulatedNode.NORMAL_DISK_LATENCY);
+        buyOncePerSecond(trader, 21);
+        assertThat(listProblems()).isEmpty();
+    }
+
+    private void buyOncePerSecond(SimulatedClient trader, int orderCount) {
+        for (int count = 0; count < orderCount; count++) {
+            assertThat(buyLocally(trader, 1)).isEqualTo(1);
+            runForMillis(1000);
+        }
     }
 
     @Test
