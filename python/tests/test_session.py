@@ -170,6 +170,14 @@ class SessionTest(unittest.TestCase):
             mulberry.connect("fund", secret="another-secret-of-enough-length")
         self.assertEqual(failure.exception.reason, "AUTHENTICATION_FAILED")
 
+    def test_risk_controls_are_listed_and_name_their_reason(self) -> None:
+        banded = next(instrument for instrument in self.trader.list_instruments() if instrument.symbol == "BANDED")
+        self.assertEqual((banded.reference_price, banded.price_band_percent), (Decimal("99.5"), Decimal("2.5")))
+        with self.assertRaisesRegex(mulberry.RequestRejectedError, "PRICE_OUT_OF_BAND"):
+            self.dealer.post("BANDED", Side.SELL, "9.95", 1)
+        with mulberry.connect("limited") as limited:
+            self.assertEqual(limited.buy(self.bond, 100, 2).reason, "DAILY_VALUE_LIMIT")
+
     def test_a_dead_process_leaves_an_unknown_outcome_and_triggers_cancel_on_disconnect(self) -> None:
         with mulberry.connect("cautious", cancel_on_disconnect=0.1) as session:
             session.post(self.bond, Side.SELL, 101, 10)

@@ -275,4 +275,54 @@
     <field name="instrumentId" id="3" type="int32"/>
     <field name="targetRequestId" id="4" type="int64"/>
   </sbe:message>
+
+  <!-- Sets how an instrument's values are computed, and the highest value to which an amend may raise a posting. -->
+  <sbe:message name="ValueRulesCommand" id="70" sinceVersion="6">
+    <field name="controlVersion" id="1" type="int64"/>
+    <field name="instrumentId" id="2" type="int32"/>
+    <field name="maxOrderValue" id="3" type="int64"/>
+    <field name="priceType" id="4" type="uint8" description="The value of the protocol's PriceType"/>
+  </sbe:message>
+
+  <!-- Sets a firm's daily value limit. See DailyLimit.java. -->
+  <sbe:message name="DailyLimitCommand" id="71" sinceVersion="6">
+    <field name="controlVersion" id="1" type="int64"/>
+    <field name="firmId" id="2" type="int32"/>
+    <field name="maxValue" id="3" type="int64"/>
+    <field name="reductionTotal" id="4" type="int64"/>
+    <field name="active" id="5" type="flag"/>
+    <field name="shardId" id="6" type="uint8" description="The shard that applies it"/>
+    <field name="shardCount" id="7" type="uint8"/>
+  </sbe:message>
+
+  <!-- Sets the time zone in which the days of the daily value limits begin. -->
+  <sbe:message name="TimeZoneCommand" id="72" sinceVersion="6">
+    <field name="controlVersion" id="1" type="int64"/>
+    <field name="utcOffsetSeconds" id="2" type="int32"/>
+  </sbe:message>
+
+  <!-- Starts a firm's day, or repeats a request for its allowance that no order awaits. -->
+  <sbe:message name="AllowanceRefreshCommand" id="73" sinceVersion="6">
+    <field name="firmId" id="1" type="int32"/>
+  </sbe:message>
+
+  <!-- Another shard's message about a firm's allowance, as that shard's engine wrote it. See Allowances.java for the terms. -->
+  <sbe:message name="AllowanceCommand" id="74" sinceVersion="6">
+    <field name="firmId" id="1" type="int32"/>
+    <field name="day" id="2" type="int32"/>
+    <field name="senderSite" id="3" type="uint8"/>
+    <field name="senderShardId" id="4" type="uint8"/>
+    <field name="senderIncarnation" id="5" type="int32"/>
+    <field name="recipientIncarnation" id="6" type="int32"/>
+    <field name="isRequest" id="7" type="flag" description="A pool's request to a shard of its site recalls that shard's allowance"/>
+    <field name="sentTotal" id="8" type="int64" description="All that the sender has given the recipient on that day"/>
+    <field name="receivedTotal" id="9" type="int64" description="All that it has received from the recipient"/>
+    <field name="used" id="10" type="int64"/>
+    <field name="available" id="11" type="int64" description="Negative for a debt"/>
+    <field name="shortfall" id="12" type="int64" description="What a waiting order lacks"/>
+    <field name="waitingValue" id="13" type="int64" description="What all waiting orders could use"/>
+    <field name="reductionTotal" id="14" type="int64"/>
+    <field name="settledTotal" id="15" type="int64"/>
+    <field name="coveredTotal" id="16" type="int64"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -103,6 +103,11 @@ final class BenchCommand implements Callable<Integer> {
     @Option(names = "--no-warm-up", description = "Skip the generator's warm-up; its compilation then adds to latency.")
     private boolean skipWarmUp;
 
+    @Option(
+            names = "--venue-controls",
+            description = "Give the accounts firms and turn on all venue controls, set so that they refuse nothing.")
+    private boolean venueControls;
+
     @Option(names = "--policy", paramLabel = "NAME", description = "Set the venue's quota policy before the run.")
     private @Nullable String policy;
 
@@ -171,13 +176,16 @@ final class BenchCommand implements Callable<Integer> {
         }
         Map<String, String> policySettings = collectPolicySettings();
         LoadOptions load = new LoadOptions(
-                policySettings.isEmpty() ? title : title + ", " + policySettings,
+                title
+                        + (venueControls ? ", venue controls" : "")
+                        + (policySettings.isEmpty() ? "" : ", " + policySettings),
                 GeneratorPartition.parse(generator),
                 openInstant,
                 threadCount,
                 directToLeaders,
                 /* mayGenerateIds= */ !sendsScheduleIds && configurationFile == null,
                 /* cancelEarlierPostings= */ traceFile == null,
+                venueControls,
                 policySettings);
         return new Benchmark(
                 schedule,

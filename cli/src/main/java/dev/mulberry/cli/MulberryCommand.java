@@ -57,6 +57,7 @@ import picocli.CommandLine.ScopeType;
             InstrumentsCommand.class,
             AccountsCommand.class,
             CounterpartiesCommand.class,
+            FirmsCommand.class,
             ChangesCommand.class,
             VenueCommands.HaltCommand.class,
             VenueCommands.CloseCommand.class,

@@ -62,6 +62,16 @@ class PythonPackageTest {
                             "account,role,secret,firm\nbank,dealer,%1$s,Bank\ncautious,dealer,%1$s,\nfund,trader,%1$s,Fund\n"
                                     .formatted(SECRET)));
 
+            commands.runSuccessfully("instruments load "
+                    + Files.writeString(
+                            directory.resolve("rules.csv"),
+                            "symbol,price_type,reference_price,price_band_percent\nBANDED,percent,99.5,2.5\n"));
+            commands.runSuccessfully("accounts load "
+                    + Files.writeString(
+                            directory.resolve("firms.csv"),
+                            "account,role,secret,firm\nlimited,trader," + SECRET + ",Limited\n"));
+            commands.runSuccessfully("firms limit Limited --max-daily-value 100");
+
             String output = runPython(
                     Map.of(
                             "PYTHONPATH",

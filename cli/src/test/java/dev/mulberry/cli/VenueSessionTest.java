@@ -463,7 +463,8 @@ class VenueSessionTest {
 
         assertFails(order + " --quantity 400", "is delisted");
         assertFails("resume RULED", "is delisted");
-        assertThat(runSuccessfully("instruments list")).containsPattern("RULED +\\d +0.125 +100 +300 +400 +delisted");
+        assertThat(runSuccessfully("instruments list"))
+                .containsPattern("RULED +\\d +0.125 +100 +300 +400 +0 +0 +0 +unit +delisted");
         assertThat(runSuccessfully("history RULED")).containsSubsequence("POSTED", "FILL");
         assertThat(runSuccessfully("changes --subject RULED"))
                 .containsSubsequence(

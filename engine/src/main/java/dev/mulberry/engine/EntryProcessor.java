@@ -1,5 +1,7 @@
 package dev.mulberry.engine;
 
+import dev.mulberry.engine.allowance.exchange.AllowanceExchange;
+import dev.mulberry.engine.allowance.exchange.AllowanceGate;
 import dev.mulberry.engine.command.AccountFirmsCommandDecoder;
 import dev.mulberry.engine.command.AdvanceFrontierCommandDecoder;
 import dev.mulberry.engine.command.AmendCommandDecoder;
@@ -70,6 +72,7 @@ final class EntryProcessor {
     private final RequestIntake intake;
     private final Importer importer;
     private final ControlCommands controlCommands;
+    private final RiskCommands riskCommands;
     private final SiteEvents siteEvents;
     private final EntryBudget budget;
     private final EntryPrefetcher prefetcher;
@@ -90,7 +93,10 @@ final class EntryProcessor {
         log = new EventLog(state, listener);
         QuotaMover mover = new QuotaMover(state, log);
         Policies policies = new Policies(state, orders, mover);
-        orderProcessor = new OrderProcessor(state, log, orders, policies, mover);
+        AllowanceExchange allowanceExchange = new AllowanceExchange(state, log, listener);
+        riskCommands = new RiskCommands(state, allowanceExchange);
+        orderProcessor = new OrderProcessor(
+                state, log, orders, policies, mover, new AllowanceGate(state, orders, allowanceExchange));
         scheduler = new RequestScheduler(state, log, orders, mover);
         intake = new RequestIntake(state, log, listener, policies, orders, orderProcessor, scheduler);
         importer = new Importer(state, log, listener, orderProcessor, scheduler, prefetcher);
@@ -260,6 +266,9 @@ final class EntryProcessor {
             listener.onRequestApplied();
             return;
         }
+        if (riskCommands.tryApply(templateId, entry, offset)) {
+            return;
+        }
         controlCommands.apply(templateId, entry, offset, length - HEADER_BYTES);
         runDueWork();
         listener.onControlCommandApplied();
@@ -367,7 +376,7 @@ final class EntryProcessor {
             case JoinSiteCommandDecoder.TEMPLATE_ID -> JoinSiteCommandDecoder.BLOCK_LENGTH;
             case ProxyJoinVoteCommandDecoder.TEMPLATE_ID -> ProxyJoinVoteCommandDecoder.BLOCK_LENGTH;
             case ConfirmationCommandDecoder.TEMPLATE_ID -> ConfirmationCommandDecoder.BLOCK_LENGTH;
-            default -> Integer.MAX_VALUE;
+            default -> RiskCommands.getBlockLength(templateId);
         };
     }
 }

@@ -1,5 +1,6 @@
 package dev.mulberry.engine;
 
+import dev.mulberry.engine.allowance.Allowances;
 import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.ledger.Busts;
@@ -13,6 +14,7 @@ import dev.mulberry.engine.site.Counterparties;
 import dev.mulberry.engine.site.InstrumentControls;
 import dev.mulberry.engine.state.StateSnapshot;
 import dev.mulberry.engine.state.Table;
+import dev.mulberry.protocol.PriceType;
 import dev.mulberry.protocol.Side;
 import java.io.IOException;
 import java.io.InputStream;
@@ -340,6 +342,17 @@ public final class ShardEngine {
         return instruments.getLotSize(instrumentId) == lotSize
                 && instruments.getMinFillQuantity(instrumentId) == minFillQuantity
                 && instruments.isDelisted(instrumentId) == delisted;
+    }
+
+    public boolean hasValueRules(int instrumentId, long maxOrderValue, PriceType priceType) {
+        InstrumentControls instruments = state.controls().getInstruments();
+        return instruments.getMaxOrderValue(instrumentId) == maxOrderValue
+                && instruments.getPriceType(instrumentId) == priceType;
+    }
+
+    /** Returns the firms' allowances, for reading only. */
+    public Allowances getAllowances() {
+        return state.allowances();
     }
 
     /** Returns the firms and their permissions, for reading only. */

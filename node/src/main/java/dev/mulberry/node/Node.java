@@ -21,6 +21,8 @@ import dev.mulberry.node.replica.ReplicaHost;
 import dev.mulberry.node.replica.ReplicaStatus;
 import dev.mulberry.node.replica.ReplicaStatusTable;
 import dev.mulberry.node.replica.ReplicaStorage;
+import dev.mulberry.node.risk.AllowanceService;
+import dev.mulberry.node.risk.UsageSurvey;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.LoopContext;
@@ -94,6 +96,7 @@ public final class Node {
         controlLoop.addService(new PlacementService(context, controlContext, controlLoop, statuses));
         controlLoop.addService(new RulesNegotiator(context, controlContext, controlLoop, fileSystem));
         controlLoop.addService(new SiteRollbackCheck(context, controlContext, controlLoop, statuses));
+        controlLoop.addService(new UsageSurvey(context, controlContext, controlLoop));
         controlLoop.addStatusSection(SiteLinkTable.STATUS_SECTION, siteLinks::getStatuses);
         controlLoop.addProblemSource(identityGuard::listProblems);
         controlLoop.addProblemSource(siteLinks::listProblems);
@@ -224,6 +227,7 @@ public final class Node {
         services.add(controlLoop.createShardService(shard));
         services.add(new FeedService(shard, feedState));
         services.add(PlacementService.createShardService(shard));
+        services.add(new AllowanceService(shard));
         services.add(new TradingCounters(context.getCounters(), context.getSite()));
         if (context.getTopology().getSiteCount() > 1) {
             services.add(new ShippingService(shard, shippingCodecs, siteLinks));

@@ -88,6 +88,9 @@ public final class RestoredVenue {
         data.getHaltedInstrumentIds()
                 .forEach(id ->
                         runCommand(0, "resume", data.getInstruments().get(id).symbol()));
+        data.getInstruments()
+                .forEach(instrument ->
+                        runCommand(0, "instruments.define-all", instrument.symbol(), "", "", "", "", "0", "0", "0"));
         data.getDisabledAccountIds()
                 .forEach(id -> runCommand(
                         0, "accounts.enable", data.getAccounts().get(id).name()));

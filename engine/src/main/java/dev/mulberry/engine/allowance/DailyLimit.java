@@ -7,6 +7,8 @@ package dev.mulberry.engine.allowance;
  * @param reductionTotal the sum of all reductions of the limit. It tells how far a site that missed some of them may be over its share
  */
 public record DailyLimit(long maxValue, long reductionTotal, boolean active) {
+    public static final int FIRST_RULES_VERSION = 6;
+
     public static final DailyLimit NONE = new DailyLimit(0, 0, false);
 
     /** Leaves room to add the reductions to any balance. */

@@ -1,6 +1,7 @@
 package dev.mulberry.engine.event;
 
 import dev.mulberry.protocol.Reason;
+import org.agrona.DirectBuffer;
 
 /** The output of {@link ShardEngine#apply}, the same on every replica. A listener may read the engine. */
 public interface EngineListener {
@@ -35,6 +36,9 @@ public interface EngineListener {
 
     /** Reports the end of an entry with {@code inputCount} commands and imported events, whose work visited {@code rowCount} rows. */
     default void onEntryWork(int inputCount, long rowCount) {}
+
+    /** Reports an {@code AllowanceCommand} for another shard's log. {@code command} holds only that, and is valid during the call. */
+    default void onAllowanceMessage(int site, int shardId, DirectBuffer command) {}
 
     /** Reports the end of an import command. {@link ShardEngine#getLastIndex} tells how far it got. */
     default void onImport(int origin, int sourceSite, ImportResult result) {}

@@ -87,6 +87,10 @@ final class Ledger {
             case SITE_RETIRED -> {
                 if (state.membership().applyRetireVote(origin, event.getInt(EventField.SITE))) {
                     reserves.applyClosure(event.getInt(EventField.SITE));
+                    state.allowances()
+                            .getDays()
+                            .recordClosure(
+                                    event.getTimestamp(), state.controls().getRulesVersion());
                     pending.queueInheritedAmends();
                 }
             }

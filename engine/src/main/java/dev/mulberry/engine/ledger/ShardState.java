@@ -1,5 +1,6 @@
 package dev.mulberry.engine.ledger;
 
+import dev.mulberry.engine.allowance.Allowances;
 import dev.mulberry.engine.idempotency.RequestTable;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.site.Contacts;
@@ -33,6 +34,7 @@ public record ShardState(
         RecentTransfers recentTransfers,
         FrontierSamples frontierSamples,
         Busts busts,
+        Allowances allowances,
         WorkBudget budget) {
     public static ShardState createEmpty(EngineSettings settings) {
         int site = settings.site();
@@ -66,6 +68,7 @@ public record ShardState(
                 new RecentTransfers(store, logs, membership),
                 new FrontierSamples(store, clock, logs, membership, site, settings.siteCount()),
                 new Busts(store),
+                new Allowances(store, clock, membership, settings),
                 budget);
     }
 

@@ -13,6 +13,7 @@ import dev.mulberry.engine.ledger.Suspensions;
 import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.engine.state.SumTrees;
 import dev.mulberry.engine.state.WorkBudget;
+import dev.mulberry.protocol.PriceType;
 import java.util.function.IntConsumer;
 
 /** Fills an order from this site's shares, best price first and oldest first, at each posting's price. */
@@ -204,6 +205,10 @@ public final class Matcher {
     /** Logs a fill that the caller has found valid. The caller flushes the quota moves that follow from it. */
     public void logFill(Order order, int posting, long quantity) {
         order.addFill(quantity);
+        if (state.allowances().isLimited(order.getFirmId())) {
+            PriceType priceType = state.controls().getInstruments().getPriceType(order.getInstrumentId());
+            state.allowances().chargeFill(order.getFirmId(), postings.getPrice(posting), quantity, priceType);
+        }
         postings.setExpectedPosting(posting);
         Event fill = order.beginEvent(log, EventType.FILL)
                 .set(EventField.POSTING_ACCOUNT_ID, postings.getAccountId(posting))

@@ -42,6 +42,7 @@ public final class WaitingOrders extends RequestRows {
     private static final int DEADLINE_NANOS = LAYOUT.addLong();
     private static final int GATHERING_COLUMNS = LAYOUT.addLongs(Treaps.COLUMN_COUNT);
     private static final int GATHERING = LAYOUT.addInt();
+    private static final int ALLOWANCE_WAIT_NANOS = LAYOUT.addLong();
 
     private static final int BOOK_QUEUED_QUANTITY = 0;
     private static final int BOOK_RESTING_COUNT = 1;
@@ -112,6 +113,15 @@ public final class WaitingOrders extends RequestRows {
 
     public void setProtectionEndNanos(int row, long timeNanos) {
         table.set(row, PROTECTION_END_NANOS, timeNanos);
+    }
+
+    /** Returns the shard time since which the order waits for allowance of its firm's daily limit, or {@link #NEVER}. */
+    public long getAllowanceWaitNanos(int row) {
+        return NEVER - table.get(row, ALLOWANCE_WAIT_NANOS);
+    }
+
+    public void setAllowanceWaitNanos(int row, long timeNanos) {
+        table.set(row, ALLOWANCE_WAIT_NANOS, NEVER - timeNanos);
     }
 
     /** Returns whether the order's timer stands for a match that its step had no work left for. */

@@ -2,6 +2,7 @@ package dev.mulberry.engine.order;
 
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
+import dev.mulberry.engine.allowance.exchange.AllowanceGate;
 import dev.mulberry.engine.block.BlockClaims;
 import dev.mulberry.engine.block.BlockMatcher;
 import dev.mulberry.engine.event.EventType;
@@ -65,7 +66,10 @@ final class OrderExecutor {
         SOLD_OUT,
         OVER_LIMIT,
         /** The deadline passed before an attempt that might have filled the order. */
-        TIMED_OUT
+        TIMED_OUT,
+        /** The order waits for allowance of its firm's daily limit. */
+        ALLOWANCE_REQUESTED,
+        NO_ALLOWANCE
     }
 
     private final ShardState state;
@@ -81,6 +85,7 @@ final class OrderExecutor {
     private final PriceProtection protection;
     private final BlockMatcher blockMatcher;
     private final BlockClaims claims;
+    private final AllowanceGate allowanceGate;
     private final AccountPacer pacer;
     private final PriceEvidence evidence;
     private final Order waitingOrder = new Order();
@@ -101,7 +106,8 @@ final class OrderExecutor {
             SearchLimit search,
             PriceProtection protection,
             BlockMatcher blockMatcher,
-            BlockClaims claims) {
+            BlockClaims claims,
+            AllowanceGate allowanceGate) {
         this.state = state;
         postings = state.postings();
         clock = state.clock();
@@ -115,6 +121,7 @@ final class OrderExecutor {
         this.protection = protection;
         this.blockMatcher = blockMatcher;
         this.claims = claims;
+        this.allowanceGate = allowanceGate;
         pacer = new AccountPacer(state);
         evidence = new PriceEvidence(state, log);
     }
@@ -155,6 +162,7 @@ final class OrderExecutor {
             // It needs no timer: the end of a halt has its book reviewed, and a sweep removes a withdrawn order.
             orders.setSuspended(row, false);
             orders.setProtectionEndNanos(row, 0);
+            orders.setAllowanceWaitNanos(row, WaitingOrders.NEVER);
         } else {
             orders.loadOrder(row, waitingOrder);
             orders.removeOrder(row);
@@ -187,6 +195,10 @@ final class OrderExecutor {
 
     /** Matches and plans within the work that the entry and the account have left. {@code row} is NO_ROW for a new order. */
     private Outcome runAttempt(Order order, int row, long quantityAhead, Discount discount) {
+        AllowanceGate.Decision decision = allowanceGate.checkOrder(order, row);
+        if (decision != AllowanceGate.Decision.MATCH) {
+            return decision == AllowanceGate.Decision.WAIT ? Outcome.ALLOWANCE_REQUESTED : Outcome.NO_ALLOWANCE;
+        }
         boolean chargedInAdvance = row != NO_ROW && orders.isSuspended(row);
         search.beginSearch(chargedInAdvance || !(budget.isExhausted() || pacer.isThrottled(order.getAccountId())));
         long spentBefore = budget.getSpentRowCount();
@@ -372,14 +384,15 @@ final class OrderExecutor {
     }
 
     private Reason findExpiryReason(Order order, Outcome outcome, boolean mayWait) {
-        if (order.isDay()) {
+        if (order.isDay() && outcome != Outcome.NO_ALLOWANCE) {
             // Where postings have minimums, the order may be unfillable in any number of fills, and so it rests.
             return outcome == Outcome.OVER_LIMIT && !state.books().hasMinimums(order.getBook())
                     ? Reason.QUANTITY_LIMIT
                     : Reason.NONE;
         }
         return switch (outcome) {
-            case FILLED, KEEP_WAITING -> Reason.NONE;
+            case FILLED, KEEP_WAITING, ALLOWANCE_REQUESTED -> Reason.NONE;
+            case NO_ALLOWANCE -> Reason.DAILY_VALUE_LIMIT;
             case SUSPENDED ->
                 pacer.getDelayNanos(order.getAccountId()) > MAX_SUSPENSION_NANOS ? Reason.OVERLOADED : Reason.NONE;
             case REQUEST_PLANNED, CLAIM_PLANNED -> mayWait ? Reason.NONE : Reason.NO_LOCAL_QUOTA;
@@ -396,6 +409,10 @@ final class OrderExecutor {
             return;
         }
         orders.setSuspended(row, false);
+        if (outcome == Outcome.ALLOWANCE_REQUESTED) {
+            orders.setTimer(row, allowanceGate.continueWait(row));
+            return;
+        }
         if (!awaitsBetterPrice) {
             orders.setProtectionEndNanos(row, 0);
         } else if (getWaitEndNanos(row) == WaitingOrders.NEVER) {

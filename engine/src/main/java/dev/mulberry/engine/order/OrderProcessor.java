@@ -2,6 +2,7 @@ package dev.mulberry.engine.order;
 
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
+import dev.mulberry.engine.allowance.exchange.AllowanceGate;
 import dev.mulberry.engine.block.BlockClaims;
 import dev.mulberry.engine.block.BlockMatcher;
 import dev.mulberry.engine.event.Event;
@@ -59,7 +60,13 @@ public final class OrderProcessor {
     /** By instrument, the resume count at which {@link #reviewAfterResume} last ran. */
     private final IntMap reviewedResumeCounts;
 
-    public OrderProcessor(ShardState state, EventLog log, WaitingOrders orders, Policies policies, QuotaMover mover) {
+    public OrderProcessor(
+            ShardState state,
+            EventLog log,
+            WaitingOrders orders,
+            Policies policies,
+            QuotaMover mover,
+            AllowanceGate allowanceGate) {
         this.state = state;
         postings = state.postings();
         this.log = log;
@@ -76,7 +83,17 @@ public final class OrderProcessor {
         claims = new BlockClaims(state, log, orders, matcher, mover, quotaRequester, search);
         BlockMatcher blockMatcher = new BlockMatcher(state, orders, policies, matcher, mover, search, claims);
         executor = new OrderExecutor(
-                state, log, orders, matcher, quotaRequester, mover, search, protection, blockMatcher, claims);
+                state,
+                log,
+                orders,
+                matcher,
+                quotaRequester,
+                mover,
+                search,
+                protection,
+                blockMatcher,
+                claims,
+                allowanceGate);
         reviewer = new BookReviewer(state, orders, executor);
         version3Rules = new Version3OrderRules(state, log, orders, matcher, quotaRequester, mover);
     }

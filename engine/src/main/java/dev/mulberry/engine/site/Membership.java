@@ -108,6 +108,11 @@ public final class Membership {
         return localSiteRetired;
     }
 
+    /** Returns the timestamp of the last event that admitted an incarnation of the site, or 0. */
+    public long getJoinTimestamp(int site) {
+        return sites.get(site, JOIN_TIMESTAMP);
+    }
+
     public long getCutoffIndex(int site, int incarnation) {
         int closedCount = getIncarnation(site) + (isClosed(site) ? 1 : 0);
         return incarnation < closedCount ? cutoffsByIncarnation.get(incarnation, site) : Long.MAX_VALUE;

@@ -100,6 +100,7 @@ public final class ControlLoop implements Loop {
         ChangeHistory.registerCommand(this, node, state.getLog());
         AccountCommands.registerCommands(this, node);
         InstrumentCommands.registerCommands(this, node);
+        FirmLimitCommand.registerCommand(this, node);
         VenueCommands.registerCommands(this, node);
         TradingDayCommands.registerCommands(this, node);
         DealerCommands dealerCommands = new DealerCommands(this, server, loop.getTimeSource()::getMonotonicNanos);

@@ -30,6 +30,7 @@ final class ShardControlService implements ShardService {
     private final ControlLease lease;
     private final CloseDeadline closeDeadline;
     private final LongConsumer appliedVersionConsumer;
+    private final RiskControlProposer riskControls;
     private final CommandWriter commands = new CommandWriter();
     private final CounterpartyProposer counterparties;
     private long proposedVersion;
@@ -49,6 +50,7 @@ final class ShardControlService implements ShardService {
         this.shard = shard;
         this.lease = lease;
         this.counterparties = new CounterpartyProposer(shard, commands);
+        this.riskControls = new RiskControlProposer(shard);
         this.closeDeadline = new CloseDeadline(shard.getNodeContext().getClockGuard());
         this.appliedVersionConsumer = appliedVersionConsumer;
     }
@@ -105,6 +107,7 @@ final class ShardControlService implements ShardService {
             proposeClose(data, shard.getEngine());
             proposeInstruments(data, shard.getEngine());
             counterparties.proposeDifference(data);
+            riskControls.proposeDifference(data);
             proposeDisables(data, shard.getEngine());
             proposeCutoffs(data, shard.getEngine());
             proposePhase(data.getVersion(), phase);
@@ -116,6 +119,7 @@ final class ShardControlService implements ShardService {
                 // The rules version can rise without a change of the data.
                 counterparties.proposeDifference(data);
             }
+            riskControls.pollUtcOffset(data, nowNanos);
         }
         // A shard without a control version has accepted nothing. Data of another version cannot end a halt.
         long shardVersion = Math.max(appliedVersion, proposedVersion);

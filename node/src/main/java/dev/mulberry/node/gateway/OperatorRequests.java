@@ -24,6 +24,7 @@ final class OperatorRequests {
             "node.status",
             "node.placement",
             "accounts.list",
+            "firms.list",
             "changes.list",
             "schedule.show",
             "dealer.list-counterparties");

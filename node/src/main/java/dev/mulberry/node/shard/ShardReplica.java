@@ -236,6 +236,13 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     }
 
     @Override
+    public void onAllowanceMessage(int site, int targetShardId, DirectBuffer command) {
+        if (isLeader()) {
+            services.forEach(service -> service.onAllowanceMessage(site, targetShardId, command));
+        }
+    }
+
+    @Override
     public void onImport(int origin, int sourceSite, ImportResult result) {
         for (ShardService service : engineListeners) {
             service.onImport(origin, sourceSite, result);

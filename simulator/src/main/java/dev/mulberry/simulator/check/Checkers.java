@@ -47,6 +47,7 @@ public final class Checkers {
     private final StoppedPostingChecker stoppedPostingChecker = new StoppedPostingChecker();
     private final DeadlineChecker deadlineChecker = new DeadlineChecker();
     private final OrderRecordChecker orderRecordChecker = new OrderRecordChecker();
+    private final DailyLimitChecker dailyLimitChecker = new DailyLimitChecker();
     private final MassCancelModel massCancelModel;
     private final MassCancelChecker massCancelChecker;
     private final DisconnectChecker disconnectChecker;
@@ -215,6 +216,7 @@ public final class Checkers {
                     posted -> massCancelChecker.checkImport(getViewKey(), posted, () -> isUnstopped(posted)));
             postingsImportedInEntry.clear();
             operatorChangeChecker.recordDisabledAccounts(getViewKey(), shard.getEngine());
+            dailyLimitChecker.recordControls(shard);
             MatchingChecker.checkEntryWork(shard.getEngine(), inputCount, rowCount);
         }
 
@@ -259,6 +261,7 @@ public final class Checkers {
             TradingDayChecker.checkCommit(committed, shard, () -> requestChecker.isPosting(committed.event()));
             operatorChangeChecker.checkCommit(getViewKey(), committed, shard, scheduler.getWallNanos());
             escrowChecker.checkCommit(committed);
+            dailyLimitChecker.checkCommit(committed, shard);
             deadlineChecker.checkCommit(
                     committed,
                     shard.getEngine().getRulesVersion(),

@@ -16,6 +16,7 @@ record FaultRound(
         RandomWorkload workload,
         BackupWorkload backups,
         CounterpartyWorkload counterparties,
+        RiskWorkload risks,
         RandomChoices choices) {
     private static final int ROUNDS_PER_CONTROL_OUTAGE = 10;
     private static final int ROUNDS_PER_SCHEDULE = 5;
@@ -70,6 +71,7 @@ record FaultRound(
         faults.stop();
         restoreFaults.endRestores();
         workload.stop();
+        risks.endRound();
         simulation.healAndVerify();
     }
 

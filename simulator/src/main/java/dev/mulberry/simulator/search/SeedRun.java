@@ -203,10 +203,13 @@ public record SeedRun(
                 connectReportReader(simulation, counterparties.listFirmRows(), new RandomChoices(simulation));
         counterparties.start(workload::isRunning);
         reports.start(workload::isRunning);
+        RiskWorkload risks = new RiskWorkload(simulation, workload);
+        risks.setControls(seed);
         BackupWorkload backups = new BackupWorkload(simulation, seed);
         int roundCount = scheduler.getRandom().nextInt(5) == 0 ? 2 : 1;
         for (int round = 0; round < roundCount; round++) {
-            new FaultRound(simulation, workload, backups, counterparties, new RandomChoices(simulation)).runRound();
+            new FaultRound(simulation, workload, backups, counterparties, risks, new RandomChoices(simulation))
+                    .runRound();
         }
         lotSizeChecker.checkEvents(simulation.getCommittedLogs());
         minFillChecker.checkEvents(simulation.getCommittedLogs());

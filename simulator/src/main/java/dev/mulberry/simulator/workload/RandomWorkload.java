@@ -102,6 +102,15 @@ public final class RandomWorkload implements MassCancelWorkload.Trading {
         return isRunning;
     }
 
+    /** Returns the quantity of which every quantity is a multiple. */
+    public long getLotSize() {
+        return lotSize;
+    }
+
+    public long getMaxOrderQuantity() {
+        return lotSize * maxOrderLots;
+    }
+
     /** Has one client send more mass cancels than a shard remembers. */
     public void sendMassCancelFlood() {
         massCancels.sendFlood(clients.get(random.nextInt(clients.size())), instruments.getFirst());

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param directToLeaders whether each account has a session on every node that leads shards
  * @param mayGenerateIds whether to send the ids of {@code Session.nextRequestId} if the cluster is new and the schedule allows it
  * @param cancelEarlierPostings whether to start from empty books on a cluster that has been used before
+ * @param venueControls whether every request passes through all controls of the venue
  * @param policySettings the quota policy settings to change before the set-up
  */
 public record LoadOptions(
@@ -24,6 +25,7 @@ public record LoadOptions(
         boolean directToLeaders,
         boolean mayGenerateIds,
         boolean cancelEarlierPostings,
+        boolean venueControls,
         Map<String, String> policySettings) {
 
     public LoadOptions {
@@ -34,6 +36,6 @@ public record LoadOptions(
 
     /** Returns the options of a single generator with the venue's current policy. */
     public static LoadOptions createDefault(String title) {
-        return new LoadOptions(title, GeneratorPartition.ALL, null, 0, false, true, true, Map.of());
+        return new LoadOptions(title, GeneratorPartition.ALL, null, 0, false, true, true, false, Map.of());
     }
 }

@@ -152,6 +152,9 @@ final class LoadRun {
         VenueProvisioner provisioner = new VenueProvisioner(operator);
         provisioner.setPolicy(options.policySettings());
         provisioner.createReferenceData(schedule.accounts(), schedule.symbols());
+        if (options.venueControls()) {
+            provisioner.enableControls(schedule);
+        }
         requireReplicated("the existing history");
         startCursors = convergence.getCommonCursors();
         // One of several generators cannot tell an earlier run from the set-up of another generator.

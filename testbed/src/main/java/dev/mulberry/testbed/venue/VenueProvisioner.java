@@ -38,6 +38,19 @@ public final class VenueProvisioner {
                 () -> administration.loadAccounts(TestAccounts.defineAccounts(operator.getConfiguration(), accounts)));
     }
 
+    /** Gives the accounts of {@code schedule} firms, and turns on the {@link VenueControls}. */
+    public void enableControls(Schedule schedule) throws InterruptedException {
+        Administration administration = new Administration(session);
+        VenueControls controls = new VenueControls(
+                schedule, TestAccounts.defineAccounts(operator.getConfiguration(), schedule.accounts()));
+        runWithRetries(() -> administration.loadAccounts(controls.getAccounts()));
+        runWithRetries(() -> administration.defineInstruments(controls.defineInstruments()));
+        List<List<String>> dailyLimits = controls.defineDailyLimits();
+        if (!dailyLimits.isEmpty()) {
+            runWithRetries(() -> session.runOperatorCommand("firms.limit", dailyLimits));
+        }
+    }
+
     public void setPolicy(Map<String, String> settings) throws InterruptedException {
         if (!settings.isEmpty()) {
             List<List<String>> rows = settings.entrySet().stream()

@@ -1,0 +1,110 @@
+package dev.mulberry.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mulberry.testbed.cluster.LocalCluster;
+import dev.mulberry.testbed.cluster.LocalClusterOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RiskCommandsTest {
+    private static final String SECRET = "a-secret-for-the-test-accounts";
+
+    @TempDir
+    static Path directory;
+
+    private static LocalCluster cluster;
+    private static ClusterCommands commands;
+
+    @BeforeAll
+    static void startVenue() throws Exception {
+        cluster = LocalCluster.start(LocalClusterOptions.builder(directory.resolve("cluster"))
+                .nodesPerSite(1)
+                .replicaCount(1)
+                .shardCount(2)
+                .maxClockOffset(Duration.ZERO)
+                .nodeSetting("cores", "1")
+                .nodeSetting("max_warm_up_seconds", "0")
+                .build());
+        cluster.waitUntilReady(Duration.ofMinutes(2));
+        commands = new ClusterCommands(cluster);
+        Files.writeString(directory.resolve("secret"), SECRET);
+        commands.repeatUntilSuccessful("instruments load " + writeFile("""
+                Symbol;Price type;reference_price;price_band_percent;max_order_value
+                BANDED;Percent;99,5;2,5 %;5.000.000
+                LIMITED;percent;;;
+                """));
+        commands.repeatUntilSuccessful("accounts load " + writeFile("""
+                account,role,secret,firm
+                bank,dealer,%1$s,Bank
+                fund,trader,%1$s,Acme
+                auditor,viewer,%1$s,
+                """.formatted(SECRET)));
+    }
+
+    @AfterAll
+    static void stopVenue() {
+        cluster.close();
+    }
+
+    @Test
+    void refusalsStateTheRuleAndADailyFileMovesOnlyTheReferencePrice() throws IOException {
+        assertThat(runAs("bank", "post BANDED --side sell --price 9.95 --quantity 1000"))
+                .contains("PRICE_OUT_OF_BAND", "band of 97.0125 to 101.9875");
+        assertThat(runAs("bank", "post BANDED --side sell --price 100 --quantity 5000001"))
+                .contains("ORDER_VALUE_LIMIT", "value 5000001 (quantity 5000001 at 100 percent)");
+
+        commands.runSuccessfully("instruments load " + writeFile("symbol,reference_price\nBANDED,10\n"));
+
+        assertThat(runAs("bank", "post BANDED --side sell --price 9.95 --quantity 1000"))
+                .contains("POSTED");
+        assertThat(commands.runSuccessfully("instruments list --json"))
+                .contains(
+                        "\"reference_price\":10,\"price_band_percent\":2.5,\"max_order_value\":5000000,\"price_type\":\"percent\"");
+        assertThat(commands.runSuccessfully("changes")).contains("set reference price", "set risk rules");
+    }
+
+    @Test
+    void invalidRulesNameTheirColumn() throws IOException {
+        commands.assertFails(
+                "instruments load " + writeFile("symbol,reference_price\nBANDED,-1\n"),
+                "reference_price must be 0 (none) to");
+        commands.assertFails(
+                "instruments load " + writeFile("symbol,price_type\nBANDED,yield\n"),
+                "price_type 'yield' is not unit or percent");
+        commands.assertFails("firms limit Nobody --max-daily-value 1", "there is no firm 'Nobody'");
+        commands.assertFails("firms limit Acme --max-daily-value -1", "max_daily_value of Acme must be 0 to");
+    }
+
+    @Test
+    void dailyLimitEndsAFirmsTradingAndItsUseEqualsThePositionsValue() {
+        commands.runSuccessfully("firms limit Acme --max-daily-value 1000000");
+        runAs("bank", "post LIMITED --side sell --price 99.5 --quantity 90000000");
+
+        assertThat(runAs("fund", "order LIMITED --side buy --price 99.5 --quantity 1000000 --time-in-force day"))
+                .contains("FILL");
+        assertThat(runAs("fund", "order LIMITED --side buy --price 99.5 --quantity 6000 --site b"))
+                .contains("DAILY_VALUE_LIMIT");
+        assertThat(runAs("auditor", "firms list --json"))
+                .contains("\"max_daily_value\":1000000,\"used\":995000,\"remaining\":5000,\"used_a\":995000");
+        assertThat(runAs("auditor", "positions --by firm --firm Acme --json")).contains("\"bought_value\":995000");
+        assertThat(commands.runSuccessfully("changes")).contains("max_daily_value 1000000");
+        assertThat(runAs("auditor", "firms limit Acme --max-daily-value 0")).contains("NOT_PERMITTED");
+    }
+
+    private static String runAs(String account, String commandLine) {
+        ClusterCommands.Result result = commands.runCommand(
+                commandLine + " --account " + account + " --secret-file " + directory.resolve("secret"));
+        return result.output() + result.errors();
+    }
+
+    private static Path writeFile(String content) throws IOException {
+        return Files.writeString(Files.createTempFile(directory, "file", ".csv"), content);
+    }
+}

@@ -1,0 +1,84 @@
+package dev.mulberry.engine;
+
+import dev.mulberry.engine.allowance.exchange.AllowanceExchange;
+import dev.mulberry.engine.command.AllowanceCommandDecoder;
+import dev.mulberry.engine.command.AllowanceRefreshCommandDecoder;
+import dev.mulberry.engine.command.DailyLimitCommandDecoder;
+import dev.mulberry.engine.command.MessageHeaderDecoder;
+import dev.mulberry.engine.command.TimeZoneCommandDecoder;
+import dev.mulberry.engine.command.ValueRulesCommandDecoder;
+import dev.mulberry.engine.ledger.Request;
+import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.protocol.PriceType;
+import org.agrona.DirectBuffer;
+
+/**
+ * Applies the commands of the risk controls. No control can be set before every site has rules version 6, so they apply even in a shard
+ * that has yet to learn that version.
+ */
+final class RiskCommands {
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+    private final AllowanceCommandDecoder allowance = new AllowanceCommandDecoder();
+    private final ShardState state;
+    private final AllowanceExchange exchange;
+
+    RiskCommands(ShardState state, AllowanceExchange exchange) {
+        this.state = state;
+        this.exchange = exchange;
+    }
+
+    /** Returns {@link Integer#MAX_VALUE} for any other command. */
+    static int getBlockLength(int templateId) {
+        return switch (templateId) {
+            case ValueRulesCommandDecoder.TEMPLATE_ID -> ValueRulesCommandDecoder.BLOCK_LENGTH;
+            case DailyLimitCommandDecoder.TEMPLATE_ID -> DailyLimitCommandDecoder.BLOCK_LENGTH;
+            case TimeZoneCommandDecoder.TEMPLATE_ID -> TimeZoneCommandDecoder.BLOCK_LENGTH;
+            case AllowanceRefreshCommandDecoder.TEMPLATE_ID -> AllowanceRefreshCommandDecoder.BLOCK_LENGTH;
+            case AllowanceCommandDecoder.TEMPLATE_ID -> AllowanceCommandDecoder.BLOCK_LENGTH;
+            default -> Integer.MAX_VALUE;
+        };
+    }
+
+    /** Applies the command whose header is at {@code offset}, and returns false if it is none of these. */
+    boolean tryApply(int templateId, DirectBuffer buffer, int offset) {
+        switch (templateId) {
+            case AllowanceCommandDecoder.TEMPLATE_ID ->
+                exchange.applyMessage(allowance.wrapAndApplyHeader(buffer, offset, header));
+            case AllowanceRefreshCommandDecoder.TEMPLATE_ID ->
+                exchange.refreshFirm(new AllowanceRefreshCommandDecoder()
+                        .wrapAndApplyHeader(buffer, offset, header)
+                        .firmId());
+            case ValueRulesCommandDecoder.TEMPLATE_ID ->
+                applyValueRules(new ValueRulesCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case DailyLimitCommandDecoder.TEMPLATE_ID -> {
+                DailyLimitCommandDecoder limit =
+                        new DailyLimitCommandDecoder().wrapAndApplyHeader(buffer, offset, header);
+                if (isCurrent(limit.controlVersion())) {
+                    exchange.applyLimit(limit);
+                }
+            }
+            case TimeZoneCommandDecoder.TEMPLATE_ID -> {
+                TimeZoneCommandDecoder zone = new TimeZoneCommandDecoder().wrapAndApplyHeader(buffer, offset, header);
+                if (isCurrent(zone.controlVersion())) {
+                    state.allowances().getDays().setUtcOffsetSeconds(zone.utcOffsetSeconds());
+                }
+            }
+            default -> {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void applyValueRules(ValueRulesCommandDecoder command) {
+        if (isCurrent(command.controlVersion()) && Request.isValidId(command.instrumentId())) {
+            state.controls()
+                    .getInstruments()
+                    .setValueRules(command.instrumentId(), command.maxOrderValue(), PriceType.get(command.priceType()));
+        }
+    }
+
+    private boolean isCurrent(long controlVersion) {
+        return controlVersion >= state.controls().getVersion();
+    }
+}

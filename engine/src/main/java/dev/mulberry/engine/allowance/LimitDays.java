@@ -1,0 +1,84 @@
+package dev.mulberry.engine.allowance;
+
+import dev.mulberry.clock.HybridTimestamp;
+import dev.mulberry.engine.site.Membership;
+import dev.mulberry.engine.site.ShardClock;
+import dev.mulberry.engine.site.Sites;
+import dev.mulberry.engine.state.StateStore;
+import java.util.concurrent.TimeUnit;
+
+/** The days of the daily limits, and the sites that share each. A day is the date of an event's timestamp in the venue's time zone. */
+public final class LimitDays {
+    private static final long NANOS_PER_DAY = TimeUnit.DAYS.toNanos(1);
+
+    /** A share changes hands only on a day that starts this long after a retirement or a join, when all shards have logged it. */
+    private static final long HANDOVER_MARGIN_NANOS = TimeUnit.HOURS.toNanos(1);
+
+    private final ShardClock clock;
+    private final Membership membership;
+    private final int localSite;
+    private final int siteCount;
+
+    private int utcOffsetSeconds;
+
+    /** The timestamp of the event that last closed a site's log. */
+    private long closureTimestamp;
+
+    LimitDays(StateStore store, ShardClock clock, Membership membership, int localSite, int siteCount) {
+        this.clock = clock;
+        this.membership = membership;
+        this.localSite = localSite;
+        this.siteCount = siteCount;
+        store.addScalar("limitDays.utcOffsetSeconds", () -> utcOffsetSeconds, value -> utcOffsetSeconds = (int) value);
+        store.addScalar("limitDays.closureTimestamp", () -> closureTimestamp, value -> closureTimestamp = value);
+    }
+
+    public int getUtcOffsetSeconds() {
+        return utcOffsetSeconds;
+    }
+
+    public void setUtcOffsetSeconds(int seconds) {
+        utcOffsetSeconds = seconds;
+    }
+
+    /** A site that was closed under earlier rules has used no allowance, and the snapshots of those rules lack the time. */
+    public void recordClosure(long timestamp, int rulesVersion) {
+        closureTimestamp = rulesVersion >= DailyLimit.FIRST_RULES_VERSION ? timestamp : 0;
+    }
+
+    /** Returns the day of the next event that the current entry logs. The entry must be stamped. */
+    int computeCurrentDay() {
+        return computeDayAt(clock.getWallNanos());
+    }
+
+    /** Keeps a later leader, whose clock may be behind, from stamping a fill of the current day with the previous date. */
+    void commitCurrentDay() {
+        clock.mergeTimestamp(HybridTimestamp.computeNext(clock.getLastTimestamp(), clock.getWallNanos()));
+    }
+
+    /** Returns the day of an event that would be logged at {@code wallNanos}, in days since 1970. */
+    public int computeDayAt(long wallNanos) {
+        return toDay(HybridTimestamp.computeNext(clock.getLastTimestamp(), wallNanos));
+    }
+
+    /**
+     * Returns the sites among which this one takes a limit to be divided on {@code day}. A replacement is left out until its
+     * predecessor and the survivors can have used no part of that day's share.
+     */
+    int findSharingSites(int day) {
+        int sites = (1 << siteCount) - 1;
+        if (membership.getIncarnation(localSite) > 0
+                && day <= toDay(membership.getJoinTimestamp(localSite) + HANDOVER_MARGIN_NANOS)) {
+            return sites & ~Sites.toSet(localSite);
+        }
+        if (membership.hasClosedPeer(localSite) && day > toDay(closureTimestamp + HANDOVER_MARGIN_NANOS)) {
+            int firstPeer = Sites.getFirstPeer(localSite);
+            return sites & ~Sites.toSet(membership.isClosed(firstPeer) ? firstPeer : Sites.getSecondPeer(localSite));
+        }
+        return sites;
+    }
+
+    private int toDay(long timestamp) {
+        return (int) ((timestamp + TimeUnit.SECONDS.toNanos(utcOffsetSeconds)) / NANOS_PER_DAY);
+    }
+}

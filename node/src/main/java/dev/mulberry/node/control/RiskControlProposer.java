@@ -1,0 +1,99 @@
+package dev.mulberry.node.control;
+
+import dev.mulberry.engine.allowance.Allowances;
+import dev.mulberry.engine.allowance.DailyLimit;
+import dev.mulberry.engine.command.DailyLimitCommandEncoder;
+import dev.mulberry.engine.command.MessageHeaderEncoder;
+import dev.mulberry.engine.command.TimeZoneCommandEncoder;
+import dev.mulberry.engine.command.ValueRulesCommandEncoder;
+import dev.mulberry.node.reference.ReferenceData;
+import dev.mulberry.node.runtime.Loop;
+import dev.mulberry.node.shard.Shard;
+import dev.mulberry.protocol.RiskRules;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
+import org.agrona.ExpandableArrayBuffer;
+
+/** The part of {@link ShardControlService} that brings the value rules, the daily limits and their time zone into the engine. */
+final class RiskControlProposer {
+    private static final long OFFSET_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Shard shard;
+    private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+
+    private long nextOffsetCheckNanos;
+
+    RiskControlProposer(Shard shard) {
+        this.shard = shard;
+    }
+
+    /** Proposes what the engine lacks of a new version. */
+    void proposeDifference(ReferenceData data) {
+        int shardCount = shard.getNodeContext().getTopology().getShardCount();
+        for (int id = shard.getShardId(); id < data.getInstruments().size(); id += shardCount) {
+            RiskRules rules = data.getRiskRules().getRules(id);
+            if (!shard.getEngine().hasValueRules(id, rules.maxOrderValue(), rules.priceType())) {
+                proposeCommand(new ValueRulesCommandEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .controlVersion(data.getVersion())
+                        .instrumentId(id)
+                        .maxOrderValue(rules.maxOrderValue())
+                        .priceType(rules.priceType().value())
+                        .limit());
+            }
+        }
+        proposeUtcOffset(data);
+        Allowances allowances = shard.getEngine().getAllowances();
+        data.getDailyLimits().forEach((firmId, limit) -> {
+            if (!limit.equals(allowances.getLimit(firmId))) {
+                proposeLimit(data.getVersion(), firmId, limit, shardCount);
+            }
+        });
+    }
+
+    /** Follows daylight saving time, which changes the offset without a new version. */
+    void pollUtcOffset(ReferenceData data, long nowNanos) {
+        if (nowNanos >= nextOffsetCheckNanos) {
+            nextOffsetCheckNanos = Loop.computeNextTick(nowNanos, OFFSET_CHECK_INTERVAL_NANOS);
+            proposeUtcOffset(data);
+        }
+    }
+
+    private void proposeUtcOffset(ReferenceData data) {
+        if (data.getDailyLimits().isEmpty()
+                || data.getVersion() < shard.getEngine().getControlVersion()) {
+            return;
+        }
+        // Only the season matters. A shard must have the offset before its first limit, even without reference time.
+        long wallNanos = shard.getLoopContext().getTimeSource().getWallNanos();
+        int offsetSeconds = data.getTimeZone()
+                .getRules()
+                .getOffset(Instant.EPOCH.plusNanos(wallNanos))
+                .getTotalSeconds();
+        if (offsetSeconds != shard.getEngine().getAllowances().getDays().getUtcOffsetSeconds()) {
+            proposeCommand(new TimeZoneCommandEncoder()
+                    .wrapAndApplyHeader(buffer, 0, header)
+                    .controlVersion(data.getVersion())
+                    .utcOffsetSeconds(offsetSeconds)
+                    .limit());
+        }
+    }
+
+    private void proposeLimit(long version, int firmId, DailyLimit limit, int shardCount) {
+        proposeCommand(new DailyLimitCommandEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .controlVersion(version)
+                .firmId(firmId)
+                .maxValue(limit.maxValue())
+                .reductionTotal(limit.reductionTotal())
+                .active((short) (limit.active() ? 1 : 0))
+                .shardId((short) shard.getShardId())
+                .shardCount((short) shardCount)
+                .limit());
+    }
+
+    private void proposeCommand(int length) {
+        shard.propose(buffer, 0, length);
+    }
+}

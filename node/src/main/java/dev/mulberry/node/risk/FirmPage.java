@@ -1,0 +1,41 @@
+package dev.mulberry.node.risk;
+
+import dev.mulberry.node.control.ControlJson;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.function.UnaryOperator;
+
+/**
+ * One result of the {@code firms.list} command.
+ *
+ * @param date the day of the limits, in {@code timeZone}
+ * @param siteNames all sites of the venue
+ * @param firmCount the number of firms on all pages
+ */
+public record FirmPage(String date, String timeZone, List<String> siteNames, int firmCount, List<Row> firms) {
+    /** One site's part. {@code available} is what it can still fill without another site. */
+    public record SiteUsage(long used, long available) {}
+
+    /**
+     * One firm.
+     *
+     * @param maxDailyValue 0 for no limit
+     * @param usageBySite lacks a site of which a shard's leader did not answer, and is empty for a firm without a limit
+     */
+    public record Row(String name, int accountCount, long maxDailyValue, SortedMap<String, SiteUsage> usageBySite) {
+        public long sumUsed() {
+            return usageBySite.values().stream().mapToLong(SiteUsage::used).sum();
+        }
+    }
+
+    /** Returns all pages as one. {@code command} maps the command's argument to its JSON result. */
+    public static FirmPage readAllPages(UnaryOperator<String> command) {
+        List<Row> rows = new ArrayList<>();
+        FirmPage page;
+        do {
+            page = ControlJson.decodeValue(command.apply(Integer.toString(rows.size())), FirmPage.class);
+        } while (rows.addAll(page.firms()) && rows.size() < page.firmCount());
+        return new FirmPage(page.date(), page.timeZone(), page.siteNames(), rows.size(), rows);
+    }
+}

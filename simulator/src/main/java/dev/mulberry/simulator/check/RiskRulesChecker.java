@@ -1,0 +1,43 @@
+package dev.mulberry.simulator.check;
+
+import static dev.mulberry.simulator.runtime.Violation.require;
+
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.protocol.Instrument;
+import java.math.BigInteger;
+
+/**
+ * Checks an instrument whose risk rules were set before its first event.
+ *
+ * @param maxPrice the upper end of the price band
+ * @param maxProduct the highest product of a quantity and a scaled price
+ */
+public record RiskRulesChecker(Instrument instrument, long maxPrice, BigInteger maxProduct) {
+    /** Checks the events so far. The rules must still be in force. */
+    public void checkEvents(CommittedLogs logs) {
+        for (CommittedEvent committed : logs.getEvents()) {
+            Event event = committed.event();
+            if (event.getInstrumentId() != instrument.id()) {
+                continue;
+            }
+            switch (event.getType()) {
+                case POSTED, REPRICED, AMENDED -> checkTerms(committed, event.get(EventField.QUANTITY));
+                case FILL, ORDER_QUEUED, ORDER_RESTING, ORDER_EXPIRED ->
+                    checkTerms(
+                            committed,
+                            event.get(EventField.FILLED_QUANTITY) + event.get(EventField.REMAINING_QUANTITY));
+                default -> {}
+            }
+        }
+    }
+
+    private void checkTerms(CommittedEvent committed, long quantity) {
+        long price = committed.event().get(EventField.PRICE);
+        require(price <= maxPrice, "price is outside the band: %s", committed);
+        require(
+                BigInteger.valueOf(price).multiply(BigInteger.valueOf(quantity)).compareTo(maxProduct) <= 0,
+                "value exceeds the maximum order value: %s",
+                committed);
+    }
+}

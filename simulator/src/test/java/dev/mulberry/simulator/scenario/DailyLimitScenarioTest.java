@@ -1,0 +1,277 @@
+package dev.mulberry.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mulberry.client.model.Order;
+import dev.mulberry.client.model.Post;
+import dev.mulberry.client.session.MovePolicy;
+import dev.mulberry.node.risk.FirmPage;
+import dev.mulberry.node.risk.codec.AllowanceMessageDecoder;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.Prices;
+import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.TimeInForce;
+import dev.mulberry.simulator.Simulation;
+import dev.mulberry.simulator.check.TrackedRequest;
+import dev.mulberry.simulator.runtime.ClusterSettings;
+import dev.mulberry.simulator.runtime.Fault;
+import dev.mulberry.simulator.runtime.Links;
+import dev.mulberry.simulator.workload.ShortNight;
+import dev.mulberry.simulator.workload.SimulatedClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The firm Fund has a limit of 900 and a trader at each site. A unit costs 1, and shard 1 of three is the firm's pool. */
+class DailyLimitScenarioTest extends Scenario {
+    private static final long PRICE = SimulatedClient.DEFAULT_PRICE;
+
+    private SimulatedClient dealer;
+    private SimulatedClient traderA;
+    private SimulatedClient traderB;
+    private SimulatedClient traderC;
+
+    @BeforeEach
+    void startWithALimit() {
+        startCluster(new Simulation(ClusterSettings.DEFAULT.withShardCount(3), 1, null));
+        runRows(
+                "instruments.define-all",
+                simulation.getInstruments().stream()
+                        .map(instrument -> List.of(instrument.symbol(), "", "", "", "", "", "", "", "percent"))
+                        .toList());
+        assignFirm("Fund", "trader-1", "trader-2", "trader-3");
+        setLimit(900);
+        dealer = connectDealer("a");
+        traderA = connectTrader("a");
+        traderB = connectTrader("b");
+        traderC = connectTrader("c");
+        simulation.getInstruments().forEach(instrument -> dealer.send(id -> Post.offer(id, instrument, PRICE, 30_000)));
+        runForMillis(1_500);
+    }
+
+    @Test
+    void oneOrderUsesTheWholeLimitAndTheNextExpires() {
+        assertThat(buy(traderC, 900)).isEqualTo(900);
+
+        assertThat(simulation.awaitOutcome(traderA.buy(1)).getReason()).isEqualTo(Reason.DAILY_VALUE_LIMIT);
+        assertThat(buy(connectTrader("a"), 1_000)).as("a trader of no firm").isEqualTo(1_000);
+        assertThat(readFirm().sumUsed()).isEqualTo(900);
+    }
+
+    @Test
+    void concurrentOrdersAtAllSitesAndShardsUseNearlyAllOfTheLimit() {
+        List<TrackedRequest<Order>> orders = IntStream.range(0, 120)
+                .mapToObj(index -> sendBuy(List.of(traderA, traderB, traderC).get(index % 3), index / 3 % 6, 10))
+                .toList();
+
+        assertThat(orders.stream().mapToLong(this::awaitFilledQuantity).sum()).isBetween(850L, 900L);
+    }
+
+    @Test
+    void orderWithoutAQuotaWaitGetsItsSitesShare() {
+        assertThat(buyLocally(traderB, 301)).isZero();
+        runForMillis(1_000);
+
+        assertThat(buyLocally(traderB, 301))
+                .as("the first order has fetched allowance")
+                .isEqualTo(301);
+    }
+
+    @Test
+    void bothSidesOfAPartitionUseOnlyTheirShares() {
+        Fault cut = dropMessages(Links.around("c"));
+
+        assertThat(buy(traderC, 301)).isZero();
+        assertThat(buy(traderC, 200)).isEqualTo(200);
+        assertThat(buy(traderA, 601)).isZero();
+        assertThat(buy(traderB, 600)).isEqualTo(600);
+        assertThat(readFirm().usageBySite()).containsOnlyKeys("a", "b");
+        cut.heal();
+        runForMillis(3_000);
+        assertThat(buy(traderA, 101)).isZero();
+        assertThat(buy(traderA, 100)).isEqualTo(100);
+    }
+
+    @Test
+    void newLeadersKnowWhatWasUsed() {
+        assertThat(buy(traderA, 500)).isEqualTo(500);
+        simulation.awaitLeader("a", 0).kill();
+        runForMillis(3_000);
+        simulation.getNodes("a").forEach(node -> node.healAll());
+        runForMillis(3_000);
+        simulation.awaitLeader("a", 1).cutPower();
+        runForMillis(3_000);
+
+        assertThat(buy(traderA, 401)).isZero();
+        assertThat(buy(traderA, 400)).isEqualTo(400);
+    }
+
+    @Test
+    void lostMessagesDestroyNoAllowance() {
+        int[] messageCount = {0};
+        Fault loss = dropMessages(
+                message -> message.getSchemaId() == AllowanceMessageDecoder.SCHEMA_ID && messageCount[0]++ % 4 != 0);
+        IntStream.range(0, 6)
+                .forEach(index -> awaitFilledQuantity(sendBuy(index % 2 == 0 ? traderA : traderB, index, 901 - index)));
+        loss.heal();
+        runForMillis(500);
+
+        long remaining = 900 - readFirm().sumUsed();
+        assertThat(awaitFilledQuantity(sendBuy(traderC, 2, remaining))).isEqualTo(remaining);
+    }
+
+    @Test
+    void loweredLimitCountsWhatAnotherSiteHasUsed() {
+        assertThat(buy(traderC, 500)).isEqualTo(500);
+        setLimit(600);
+
+        assertThat(buy(traderA, 101)).isZero();
+        runForMillis(500);
+        assertThat(buy(traderB, 100)).isEqualTo(100);
+        setLimit(300);
+        assertThat(buy(traderA, 1)).isZero();
+        setLimit(650);
+        assertThat(buy(traderA, 51)).isZero();
+        assertThat(buy(traderA, 50)).isEqualTo(50);
+    }
+
+    @Test
+    void limitThatIsLoweredDuringAPartitionLeavesRoomForTheCutOffSite() {
+        dropMessages(Links.around("c"));
+        setLimit(600);
+
+        assertThat(buy(traderC, 300)).isEqualTo(300);
+        assertThat(buy(traderA, 251)).isZero();
+        assertThat(buy(traderA, 250)).isEqualTo(250);
+    }
+
+    @Test
+    void sellCountsAtTheFillPrice() {
+        simulation.awaitOutcome(dealer.send(id -> Post.bid(id, getInstrument(), 2 * PRICE, 30_000)));
+        runForMillis(300);
+
+        assertThat(awaitFilledQuantity(traderA.send(id -> Order.sell(id, getInstrument(), 1, 451))))
+                .isZero();
+        assertThat(awaitFilledQuantity(traderA.send(id -> Order.sell(id, getInstrument(), 1, 450))))
+                .isEqualTo(450);
+    }
+
+    @Test
+    void fractionsOfAUnitAddUpExactly() {
+        simulation.awaitOutcome(dealer.send(id -> Post.offer(id, getInstrument(), Prices.parse("25"), 3_000)));
+        runForMillis(300);
+
+        for (int count = 0; count < 8; count++) {
+            assertThat(buy(traderA, 1)).isEqualTo(1);
+        }
+        assertThat(readFirm().sumUsed()).isEqualTo(2);
+    }
+
+    @Test
+    void restingOrderTakesNoAllowanceAndExpiresIfNoneIsLeftForItsFill() {
+        TrackedRequest<Order> resting = simulation.awaitOutcome(traderB.send(
+                id -> Order.buy(id, getInstrument(), PRICE / 2, 1_000).withTimeInForce(TimeInForce.DAY)));
+        assertThat(buy(traderA, 800)).isEqualTo(800);
+
+        dealer.send(id -> Post.offer(id, getInstrument(), PRICE / 2, 3_000));
+        runForMillis(3_000);
+
+        assertThat(resting.getReason()).isEqualTo(Reason.DAILY_VALUE_LIMIT);
+        assertThat(resting.getFilledQuantity()).isZero();
+    }
+
+    @Test
+    void cutOffSiteStartsTheNextDayOfTheSchedulesTimeZone() {
+        ShortNight night =
+                ShortNight.startingIn(simulation.getCluster().getScheduler().getWallNanos(), 4, 2, 0, false);
+        runRows("schedule.load", night.createSchedule().encodeRows());
+        // The zone is west of UTC, which only lengthens the day that Fund has started.
+        assignFirm("Other Fund", "trader-4", "trader-5");
+        runCommand("a", "firms.limit", "Other Fund", "900");
+        SimulatedClient connectedTrader = connectTrader("a");
+        SimulatedClient cutOffTrader = connectTrader("c");
+        assertThat(buy(connectedTrader, 900)).isEqualTo(900);
+        dropMessages(Links.around("c"));
+        runForMillis(9_000);
+
+        assertThat(buy(cutOffTrader, 301)).isZero();
+        assertThat(buy(cutOffTrader, 300)).isEqualTo(300);
+        assertThat(buy(connectedTrader, 600)).isEqualTo(600);
+    }
+
+    @Test
+    void replacementDoesNotUseItsPredecessorsShareAgain() {
+        assertThat(buy(traderC, 100)).isEqualTo(100);
+        runForMillis(500);
+        destroySite("c");
+        runForMillis(3_000);
+        runCommand("a", "site.retire", "c");
+        long survivingValue = readFirm().usageBySite().values().stream()
+                .mapToLong(FirmPage.SiteUsage::available)
+                .sum();
+        assertThat(survivingValue).isBetween(500L, 600L);
+        runCommand("a", "site.join", "c");
+        simulation.replaceSite("c");
+        simulation.awaitReadiness();
+        runForMillis(3_000);
+        traderB.moveToSite("c", MovePolicy.REQUIRE_SEEN_HISTORY);
+        runForMillis(500);
+
+        assertThat(awaitFilledQuantity(sendBuyWithLongWait(traderB, survivingValue + 1)))
+                .isZero();
+        assertThat(awaitFilledQuantity(sendBuyWithLongWait(traderB, survivingValue)))
+                .isEqualTo(survivingValue);
+    }
+
+    @Test
+    void removedLimitRefusesNothing() {
+        setLimit(0);
+
+        assertThat(buy(traderA, 5_000)).isEqualTo(5_000);
+    }
+
+    @Test
+    void firmWithoutTradersCannotBeLimited() {
+        runRows("accounts.define", List.of(List.of("dealer-1", "dealer", "", "", "", "", "", "Bank")));
+
+        assertThatThrownBy(() -> simulation.awaitResult(
+                        simulation.getOperator("a").sendCommand("firms.limit", List.of(List.of("Bank", "5")))))
+                .hasMessageContaining("firm Bank has no trader account");
+    }
+
+    private TrackedRequest<Order> sendBuy(SimulatedClient trader, int instrumentIndex, long quantity) {
+        Instrument instrument = simulation.getInstruments().get(instrumentIndex);
+        return trader.send(id -> Order.buy(id, instrument, PRICE, quantity));
+    }
+
+    /** The wait also covers the quota that a replacement has to fetch. */
+    private TrackedRequest<Order> sendBuyWithLongWait(SimulatedClient trader, long quantity) {
+        return trader.send(id -> Order.buy(id, getInstrument(), PRICE, quantity).withQuotaWait(Duration.ofSeconds(1)));
+    }
+
+    private void assignFirm(String firm, String... traderNames) {
+        runRows(
+                "accounts.define",
+                Stream.of(traderNames)
+                        .map(name -> List.of(name, "trader", "", "", "", "", "", firm))
+                        .toList());
+    }
+
+    private void setLimit(long maxDailyValue) {
+        runCommand("a", "firms.limit", "Fund", Long.toString(maxDailyValue));
+    }
+
+    private FirmPage.Row readFirm() {
+        return FirmPage.readAllPages(argument -> runCommand("a", "firms.list", argument))
+                .firms()
+                .getFirst();
+    }
+
+    private void runRows(String command, List<List<String>> rows) {
+        simulation.awaitResult(simulation.getOperator("a").runCommand(command, rows));
+    }
+}
