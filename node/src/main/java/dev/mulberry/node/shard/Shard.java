@@ -42,7 +42,7 @@ public interface Shard {
     boolean isLeader();
 
     /**
-     * Adds an engine command, with its SBE header, to the entry that is proposed at the end of this poll. Only a leader
+     * Adds an engine command, with its SBE header, to an entry that is proposed by the end of this poll. Only a leader
      * may call it. Commands are applied in order, unless leadership is lost first. There is no size check here: callers
      * limit what they admit by {@link #getUnappliedBytes}.
      */
