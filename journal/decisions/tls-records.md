@@ -45,4 +45,21 @@ otherwise an old record could arrive as the body of a forged header, which Borin
 
 The full runs had 2.8 and 1.2 cores of steal, and the second also had [batches of sockets](../measurements/socket-batches.md) for half of the time.
 
+On an idle Zen 3 VM, builds without and with both changes ran `open` alternately for 36 s. Every run also [switched its ticks](../measurements/socket-batches.md#the-ticks). The second run is invalid. None had a violation.
+
+| | Without | With | Without | With | Without | With |
+|---|---|---|---|---|---|---|
+| Steal, cores | 0.42 | 0.69 | 0.02 | 0.49 | 0.02 | 0.12 |
+| Gateway loops, user + kernel µs per request | 16.6 + 18.1 | 13.1 + 18.6 | 15.6 + 18.0 | 13.5 + 18.4 | 15.8 + 18.1 | 13.1 + 19.1 |
+| Generator loops | 16.7 + 18.7 | 13.7 + 18.6 | 15.5 + 17.8 | 14.0 + 18.6 | 16.6 + 18.3 | 13.9 + 18.8 |
+| The whole host | 136.6 | 131.6 | 134.8 | 132.5 | 137.3 | 132.6 |
+| Idle | 10.1% | 13.4% | 11.2% | 12.8% | 9.6% | 12.8% |
+| Fill p50 / p99, ms | 6.0 / 21.0 | 5.2 / 19.9 | 4.0 / 9.1 | 5.7 / 16.7 | 4.4 / 11.7 | 4.6 / 12.8 |
+| Fills over 5 ms that waited for a gateway | 8% | 4% | 13% | 4% | 11% | 7% |
+
+**The two loops saved 5.2 µs of user time, not the 9 that the profiles promised,** and the host 4. The freed time also caused more sleeps, which raised the kernel's part. The latency did not improve: it
+follows the steal, which was higher in the new build's runs, and the leader's loop caused over 80% of the slow fills in both builds.
+
+Linking the library takes 0.11 s, on a background thread beside the first handshake.
+
 The [usage limit of a key](tls-key-limit.md) still closes the connection, so that one rule covers all record layers.

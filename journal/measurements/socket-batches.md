@@ -30,6 +30,24 @@ Changes that cannot affect a thread moved it by up to 0.4 µs, so that is the no
 **Wrong guess.** The profile showed 1.7 µs of a gateway's time and 2.6 of the generator's in first touches on the way from epoll to the session, and we expected to overlap two thirds of that. With the prefetch the samples
 moved into it. Each session's objects were already loaded together, so the limit seems to be the number of misses that the processor overlaps, not the length of their chains. Running the same code several times in a row gained more.
 
+## The ticks
+
+Three runs of `open` on an idle 32-vCPU Zen 3 VM switched the ticks every 500 ms. Their steal was 0.69, 0.49 and 0.12 cores. Each figure is the mean of the three runs, and the latencies are of all sites together.
+
+| The gateway's longest tick; the generator's, µs | Gateway, µs per request | Idle cores | Fill p50, ms | Median p99 of 500 ms |
+|---|---|---|---|---|
+| **400; 270 (kept)** | 31.5 | 3.7 | 5.0 | 12.8 |
+| 200; 270 | 33.3 | 3.7 | 4.8 | 12.2 |
+| 700; 270 | 30.8 | 3.7 | 5.0 | 12.0 |
+| 400; 135 | 31.7 | 3.3 | 4.7 | 11.8 |
+| 200; 135 | 33.4 | 3.1 | 4.6 | 11.0 |
+| 400; 450 | 31.6 | 4.1 | 5.1 | 11.1 |
+| 700; 450 | 30.9 | 4.0 | 5.3 | 12.0 |
+| 400; 270, and sleeping up to four times the usual mean wait | 31.6 | 3.7 | 4.9 | 12.0 |
+
+The generator's tick trades 0.4 idle cores for 0.1 to 0.3 ms in either direction. The gateway's changes no idle time. At the kept ticks a gateway loop sleeps only every 850 µs, and a generator loop
+every 430: answers come in bursts, and an iteration that outlasts its tick is followed by no sleep.
+
 ## What remains in the kernel
 
 From a profile of the full run, in µs per request:

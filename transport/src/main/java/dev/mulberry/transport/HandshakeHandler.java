@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinPool;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +42,10 @@ public final class HandshakeHandler extends SslHandler {
     /** Builds a TLS 1.3 context whose connections can use the compact record layer. */
     public static SslContext buildContext(SslContextBuilder builder) throws SSLException {
         SslContext context = builder.protocols(SslProtocols.TLS_v1_3).build();
-        if (context instanceof ReferenceCountedOpenSslContext nativeContext && hasCompactRecordLayer()) {
+        if (context instanceof ReferenceCountedOpenSslContext nativeContext && hasBoringSsl()) {
             requestSecrets(nativeContext);
+            // Linking OpenSSL takes 0.1 s, which a short command would otherwise add to its first handshake.
+            ForkJoinPool.commonPool().execute(HandshakeHandler::hasCompactRecordLayer);
         }
         return context;
     }
@@ -60,7 +63,9 @@ public final class HandshakeHandler extends SslHandler {
     @Nullable
     TrafficSecret findSecret(boolean ofClient) {
         byte[] secret = ofClient ? clientSecret : serverSecret;
-        return secret != null && engine().getSession().getCipherSuite().equals(TrafficSecret.CIPHER_SUITE)
+        return secret != null
+                        && hasCompactRecordLayer()
+                        && engine().getSession().getCipherSuite().equals(TrafficSecret.CIPHER_SUITE)
                 ? new TrafficSecret(secret)
                 : null;
     }
