@@ -140,11 +140,10 @@ final class EntryPrefetcher {
     }
 
     private void scanOrder(DirectBuffer entry, int body) {
-        rows.addRequest(readInt(entry, body + OrderCommandDecoder.accountIdEncodingOffset()));
-        rows.addBook(
+        rows.addOrder(
+                readInt(entry, body + OrderCommandDecoder.accountIdEncodingOffset()),
                 readInt(entry, body + OrderCommandDecoder.instrumentIdEncodingOffset()),
-                SIDE_VALUE_SUM - entry.getByte(body + OrderCommandDecoder.sideEncodingOffset()),
-                RowPrefetcher.ACCESS_BEST_POSTING);
+                SIDE_VALUE_SUM - entry.getByte(body + OrderCommandDecoder.sideEncodingOffset()));
     }
 
     private void scanAmend(DirectBuffer entry, int body) {

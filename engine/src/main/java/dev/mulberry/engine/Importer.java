@@ -13,8 +13,8 @@ import dev.mulberry.engine.request.RequestScheduler;
 import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.site.OriginLogs;
 import dev.mulberry.storage.RunningHash;
+import java.util.Arrays;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.LongArrayList;
 
 /**
  * Applies a batch of another site's events. The import cursor, which is the end of the origin log at this site, is the
@@ -26,11 +26,13 @@ import org.agrona.collections.LongArrayList;
 final class Importer {
     static final int EVENTS_OFFSET = ImportCommandDecoder.BLOCK_LENGTH + ImportCommandDecoder.eventsHeaderLength();
 
+    private static final int INITIAL_HASH_COUNT = 64;
+
     private final ImportCommandDecoder command = new ImportCommandDecoder();
     private final Event event = new Event();
 
     /** The running hash at each new event of the batch that was last verified. */
-    private final LongArrayList runningHashes = new LongArrayList();
+    private long[] runningHashes = new long[INITIAL_HASH_COUNT];
 
     private final ShardState state;
     private final OriginLogs logs;
@@ -92,7 +94,7 @@ final class Importer {
         long hashAtCursor = hash;
         int firstNewOffset = start;
         long knownCount = logs.getLastIndex(origin) - (command.firstIndex() - 1);
-        runningHashes.clear();
+        int newCount = 0;
         for (int offset = start; offset < limit; knownCount--) {
             if (!EventCodec.hasValidHeader(buffer, offset, limit)) {
                 return ImportResult.CORRUPT;
@@ -104,7 +106,10 @@ final class Importer {
                 hashAtCursor = hash;
                 firstNewOffset = offset;
             } else {
-                runningHashes.addLong(hash);
+                if (newCount == runningHashes.length) {
+                    runningHashes = Arrays.copyOf(runningHashes, 2 * newCount);
+                }
+                runningHashes[newCount++] = hash;
             }
         }
         if (hash != command.lastHash()) {
@@ -134,7 +139,7 @@ final class Importer {
                 return ImportResult.REFUSED;
             }
             int filledBook = orderProcessor.findFilledBook(event);
-            log.importEvent(origin, event, runningHashes.getLong(count));
+            log.importEvent(origin, event, runningHashes[count]);
             scheduler.onImportedEvent(origin, event);
             orderProcessor.onImportedEvent(origin, event, filledBook);
         }

@@ -43,6 +43,9 @@ public final class Event {
     final long[] values = ZERO_VALUES.clone();
     final long[] items = new long[MAX_ITEM_COUNT * ITEM_WIDTH];
 
+    /** The varints of the item that is being encoded. */
+    final long[] itemCodes = new long[ITEM_WIDTH];
+
     private EventType type = EventType.IMPORTED;
     private long timestamp;
     private long wallNanos;

@@ -38,7 +38,6 @@ public final class EventCodec {
     static final int HEADER_BYTES = 11;
     private static final int WALL_UNIT_BITS = 16;
     private static final int EXTENDED_CODE_BIT = 0x80;
-    private static final int MALFORMED = Integer.MAX_VALUE;
     private static final int FLAG_COUNT = 3;
     private static final int TAG_FLAG = 4;
     private static final int FIRST_ID_SLOT = EventField.REQUEST_ID.getSlot();
@@ -46,9 +45,6 @@ public final class EventCodec {
     private static final int POSTING_ID_SLOT = EventField.POSTING_REQUEST_ID.getSlot();
     private static final int FILL_REMAINDER_INDEX =
             EventPeeker.getVarintIndex(EventType.FILL, EventField.REMAINING_QUANTITY);
-
-    static final long PAYLOAD_BITS = 0x7F7F7F7F7F7F7F7FL;
-    private static final long CONTINUATION_BITS = ~PAYLOAD_BITS;
 
     private static final int[] ITEM_SLOTS = IntStream.range(0, Event.ITEM_WIDTH).toArray();
 
@@ -91,7 +87,7 @@ public final class EventCodec {
         int end = offset + readLength(buffer, offset);
         int skippedCount = FILL_REMAINDER_INDEX;
         for (int start = offset + HEADER_BYTES; start < end; start += Long.SIZE) {
-            long lastBytes = findLastBytes(buffer, start, Math.min(end, start + Long.SIZE));
+            long lastBytes = Varints.findLastBytes(buffer, start, Math.min(end, start + Long.SIZE));
             if (skippedCount < Long.bitCount(lastBytes)) {
                 // Only the varint of 0 ends with a 0.
                 return buffer.getByte(start + Long.numberOfTrailingZeros(Long.expand(1L << skippedCount, lastBytes)))
@@ -138,10 +134,7 @@ public final class EventCodec {
             values[FIRST_ID_SLOT] = RelativeIds.encodeId(firstId, baseId, firstBit);
             values[secondIdSlot] = RelativeIds.encodeId(secondId, baseId, secondBit);
         }
-        int position = offset + HEADER_BYTES;
-        for (int slot : SLOTS_BY_CODE[code]) {
-            position = writeVarint(buffer, position, values[slot]);
-        }
+        int position = Varints.writeRun(buffer, offset + HEADER_BYTES, SLOTS_BY_CODE[code], values);
         values[Event.WALL_LEAD_SLOT] = wallLead;
         values[FIRST_ID_SLOT] = firstId;
         values[secondIdSlot] = secondId;
@@ -172,7 +165,7 @@ public final class EventCodec {
         long timestamp = readTimestamp(buffer, offset);
         long[] values = event.reset(type).values;
         int position =
-                readVarints(buffer, offset + HEADER_BYTES, end, SLOTS_BY_CODE[readCode(buffer, offset)], values, 0);
+                Varints.readRun(buffer, offset + HEADER_BYTES, end, SLOTS_BY_CODE[readCode(buffer, offset)], values, 0);
         boolean extended = isExtended(buffer, offset);
         long baseId = RelativeIds.computeBaseId(timestamp);
         long flags = extended ? values[Event.WALL_LEAD_SLOT] : 0;
@@ -216,23 +209,25 @@ public final class EventCodec {
             long requestId = event.getItemRequestId(item);
             long postingSite = event.getItemPostingSite(item);
             int relativeBit = extended ? RelativeIds.computeRelativeBit(requestId, baseId) : 0;
-            position = writeVarint(buffer, position, event.getItemAccountId(item));
-            position = writeVarint(buffer, position, RelativeIds.encodeId(requestId, baseId, relativeBit));
-            position = writeVarint(buffer, position, extended ? (postingSite << 1) | relativeBit : postingSite);
-            position = writeVarint(buffer, position, event.getItemQuantity(item));
+            long[] codes = event.itemCodes;
+            codes[0] = event.getItemAccountId(item);
+            codes[1] = RelativeIds.encodeId(requestId, baseId, relativeBit);
+            codes[2] = extended ? (postingSite << 1) | relativeBit : postingSite;
+            codes[3] = event.getItemQuantity(item);
+            position = Varints.writeRun(buffer, position, ITEM_SLOTS, codes);
         }
         return position;
     }
 
     private static int readItems(DirectBuffer buffer, int offset, int end, boolean extended, long baseId, Event event) {
         if (Long.compareUnsigned(event.values[Event.ITEM_COUNT_SLOT], Event.MAX_ITEM_COUNT) > 0) {
-            return MALFORMED;
+            return Varints.MALFORMED;
         }
         long[] items = event.items;
         int position = offset;
-        for (int item = 0; item < event.getItemCount() && position != MALFORMED; item++) {
+        for (int item = 0; item < event.getItemCount() && position != Varints.MALFORMED; item++) {
             int base = item * Event.ITEM_WIDTH;
-            position = readVarints(buffer, position, end, ITEM_SLOTS, items, base);
+            position = Varints.readRun(buffer, position, end, ITEM_SLOTS, items, base);
             if (extended) {
                 items[base + 1] = RelativeIds.decodeId(items[base + 1], baseId, items[base + 2]);
                 items[base + 2] >>= 1;
@@ -249,79 +244,5 @@ public final class EventCodec {
 
     private static int readCode(DirectBuffer buffer, int offset) {
         return Byte.toUnsignedInt(buffer.getByte(offset + TYPE_OFFSET));
-    }
-
-    private static int writeVarint(MutableDirectBuffer buffer, int offset, long value) {
-        // One word without a loop, because the varying lengths of fields defeat branch prediction.
-        int lastByte = (Long.SIZE - 1 - Long.numberOfLeadingZeros(value | 1)) / 7;
-        if (lastByte < Long.BYTES && offset + Long.BYTES <= buffer.capacity()) {
-            long continuations = CONTINUATION_BITS & ((1L << (lastByte * Byte.SIZE)) - 1);
-            buffer.putLong(offset, Long.expand(value, PAYLOAD_BITS) | continuations, ByteOrder.LITTLE_ENDIAN);
-            return offset + lastByte + 1;
-        }
-        return writeVarintBytes(buffer, offset, value);
-    }
-
-    private static int writeVarintBytes(MutableDirectBuffer buffer, int offset, long value) {
-        int position = offset;
-        long remainingBits = value;
-        while ((remainingBits & ~0x7FL) != 0) {
-            buffer.putByte(position++, (byte) (remainingBits | 0x80));
-            remainingBits >>>= 7;
-        }
-        buffer.putByte(position, (byte) remainingBits);
-        return position + 1;
-    }
-
-    /**
-     * Reads one varint into {@code target[base + slot]} for each slot. Their ends are found first, so that no read waits
-     * for the previous one.
-     *
-     * @return the offset after the last varint, or {@link #MALFORMED}
-     */
-    private static int readVarints(DirectBuffer buffer, int start, int end, int[] slots, long[] target, int base) {
-        long lastBytes = findLastBytes(buffer, start, Math.min(end, start + Long.SIZE));
-        int position = start;
-        for (int slot : slots) {
-            int next = start + Long.numberOfTrailingZeros(lastBytes) + 1;
-            int unusedBits = Long.SIZE - (next - position) * Byte.SIZE;
-            if (lastBytes != 0 && unusedBits >= 0) {
-                long word = buffer.getLong(next - Long.BYTES, ByteOrder.LITTLE_ENDIAN);
-                target[base + slot] = Long.compress(word >>> unusedBits, PAYLOAD_BITS);
-                position = next;
-            } else {
-                position = readVarintBytes(buffer, position, end, target, base + slot);
-                if (position == MALFORMED) {
-                    break;
-                }
-            }
-            lastBytes &= lastBytes - 1;
-        }
-        return position;
-    }
-
-    /** Returns a bit for each byte of the range that ends a varint. The lowest word read may start in the header. */
-    static long findLastBytes(DirectBuffer buffer, int start, int end) {
-        long lastBytes = 0;
-        int position = end;
-        while (position > start) {
-            position -= Long.BYTES;
-            long word = buffer.getLong(position, ByteOrder.LITTLE_ENDIAN);
-            lastBytes = (lastBytes << Long.BYTES) | Long.compress(~word, CONTINUATION_BITS);
-        }
-        return lastBytes >>> (start - position);
-    }
-
-    private static int readVarintBytes(DirectBuffer buffer, int offset, int end, long[] target, int slot) {
-        long value = 0;
-        for (int position = offset, shift = 0; position < end && shift < Long.SIZE; position++, shift += 7) {
-            byte next = buffer.getByte(position);
-            value |= (next & 0x7FL) << shift;
-            if (next >= 0) {
-                target[slot] = value;
-                return position + 1;
-            }
-        }
-        return MALFORMED;
     }
 }

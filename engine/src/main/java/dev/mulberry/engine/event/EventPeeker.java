@@ -25,7 +25,7 @@ public final class EventPeeker {
     /** Returns a bit for each byte that ends a varint of the event at {@code offset}, whose header must be valid. */
     public static long findVarintEnds(DirectBuffer buffer, int offset, int length) {
         int start = offset + EventCodec.HEADER_BYTES;
-        return EventCodec.findLastBytes(buffer, start, Math.min(offset + length, start + Long.SIZE));
+        return Varints.findLastBytes(buffer, start, Math.min(offset + length, start + Long.SIZE));
     }
 
     /** Returns the request id at {@code index}: the event's own, or else its target's or posting's. */
@@ -52,6 +52,6 @@ public final class EventPeeker {
         int end = Long.SIZE - Long.numberOfLeadingZeros(bounds);
         int byteCount = end - 1 - Long.numberOfTrailingZeros(bounds);
         long word = buffer.getLong(offset + EventCodec.HEADER_BYTES + end - Long.BYTES, ByteOrder.LITTLE_ENDIAN);
-        return Long.compress(word >>> ((Long.BYTES - byteCount) * Byte.SIZE), EventCodec.PAYLOAD_BITS);
+        return Long.compress(word >>> ((Long.BYTES - byteCount) * Byte.SIZE), Varints.PAYLOAD_BITS);
     }
 }

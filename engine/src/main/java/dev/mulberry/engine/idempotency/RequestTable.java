@@ -207,6 +207,7 @@ public final class RequestTable {
         for (int index = 0; index < requestCount + evictionCount; index++) {
             loader.addLine(accounts.getAddress(accountIds[index]));
         }
+        entries.prefetchAppends(requestCount);
         meter.loadRequestCounts(accountIds, requestCount + evictionCount, loader);
     }
 

@@ -85,6 +85,9 @@ public final class PendingRequests extends RequestRows {
     /** By (acknowledging site, origin): rows of (request, index). Each holds a live request at most once. */
     private final RowQueue[] waitQueues = new RowQueue[MAX_SITE_COUNT * MAX_SITE_COUNT];
 
+    /** For each wait queue, a lower bound of its first index, so that most acknowledgements load no queue. Not part of the state. */
+    private final long[] minWaitIndexes = new long[MAX_SITE_COUNT * MAX_SITE_COUNT];
+
     PendingRequests(
             StateStore store,
             OriginLogs logs,
@@ -99,6 +102,7 @@ public final class PendingRequests extends RequestRows {
         this.budget = budget;
         this.localSite = localSite;
         overflow = new PendingOverflow(store);
+        store.addRestoreListener(() -> Arrays.fill(minWaitIndexes, 0));
         store.addScalar(
                 "pendingRequests.unfinishedAcknowledgements",
                 () -> unfinishedAcknowledgements,
@@ -218,7 +222,9 @@ public final class PendingRequests extends RequestRows {
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
             if (Sites.contains(sites, site) && !hasFlag(request, Sites.toSet(site))) {
                 setFlag(request, Sites.toSet(site), true);
-                RowQueue waits = getWaitQueue(site, table.getInt(request, ORIGIN));
+                int queueIndex = getQueueIndex(site, table.getInt(request, ORIGIN));
+                minWaitIndexes[queueIndex] = Math.min(minWaitIndexes[queueIndex], table.get(request, INDEX));
+                RowQueue waits = waitQueues[queueIndex];
                 waits.set(waits.append(request), WAIT_INDEX, table.get(request, INDEX));
             }
         }
@@ -387,7 +393,11 @@ public final class PendingRequests extends RequestRows {
                 : Integer.MAX_VALUE;
         unfinishedAcknowledgements = unfinishedAcknowledgements & ~Sites.toSet(site);
         for (int origin = 0; origin < MAX_SITE_COUNT; origin++) {
-            RowQueue waits = getWaitQueue(site, origin);
+            int queueIndex = getQueueIndex(site, origin);
+            if (minWaitIndexes[queueIndex] > logs.getImportedIndex(site, origin)) {
+                continue;
+            }
+            RowQueue waits = waitQueues[queueIndex];
             while (!waits.isEmpty() && waits.get(waits.getHead(), WAIT_INDEX) <= logs.getImportedIndex(site, origin)) {
                 if (remainingCount-- == 0) {
                     unfinishedAcknowledgements = unfinishedAcknowledgements | Sites.toSet(site);
@@ -400,6 +410,7 @@ public final class PendingRequests extends RequestRows {
                     queueReview(request);
                 }
             }
+            minWaitIndexes[queueIndex] = waits.isEmpty() ? Long.MAX_VALUE : waits.get(waits.getHead(), WAIT_INDEX);
         }
     }
 
@@ -437,8 +448,8 @@ public final class PendingRequests extends RequestRows {
         return hasFlag(request, FLAG_OVERFLOWED);
     }
 
-    private RowQueue getWaitQueue(int site, int origin) {
-        return waitQueues[site * MAX_SITE_COUNT + origin];
+    private static int getQueueIndex(int site, int origin) {
+        return site * MAX_SITE_COUNT + origin;
     }
 
     private boolean hasFlag(int request, int flag) {

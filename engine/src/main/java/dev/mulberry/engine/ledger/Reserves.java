@@ -52,6 +52,9 @@ public final class Reserves {
     /** By custodian. Bounded, because a custodian that reaches no peer logs no move. */
     private final RowQueue[] undecidedMoves = new RowQueue[MAX_SITE_COUNT];
 
+    /** By custodian, a lower bound of its undecided moves' indexes, so that most acknowledgements load no queue. Not part of the state. */
+    private final long[] minMoveIndexes = new long[MAX_SITE_COUNT];
+
     private final OriginLogs logs;
     private final Membership membership;
     private final Escrow escrow;
@@ -63,6 +66,7 @@ public final class Reserves {
         Arrays.setAll(
                 undecidedMoves,
                 index -> new RowQueue(store, "reserves.undecidedMoves" + index, MOVE_LAYOUT.getWidth()));
+        store.addRestoreListener(() -> Arrays.fill(minMoveIndexes, 0));
         this.logs = logs;
         this.membership = membership;
         this.escrow = escrow;
@@ -101,7 +105,7 @@ public final class Reserves {
         custodians.set(custodian, HAS_PARKED, 1);
         escrow.beginReserveMove(posting, custodian, recipient, quantity);
         RowQueue moves = undecidedMoves[custodian];
-        int move = moves.append(index);
+        int move = appendMove(custodian, index);
         moves.set(move, MOVE_POSTING, posting);
         moves.set(move, MOVE_RECIPIENT, recipient);
         moves.set(move, MOVE_QUANTITY, quantity);
@@ -110,7 +114,7 @@ public final class Reserves {
 
     void applyRollover(int custodian, long index) {
         custodians.set(custodian, ROLLING_OVER, 1);
-        undecidedMoves[custodian].append(index);
+        appendMove(custodian, index);
         chooseIfFenceIsImpossible(custodian);
     }
 
@@ -155,6 +159,11 @@ public final class Reserves {
         }
     }
 
+    private int appendMove(int custodian, long index) {
+        minMoveIndexes[custodian] = Math.min(minMoveIndexes[custodian], index);
+        return undecidedMoves[custodian].append(index);
+    }
+
     private void settleEpochs() {
         for (int custodian = 0; custodian < MAX_SITE_COUNT; custodian++) {
             if (countVotes(custodian) == 2) {
@@ -186,7 +195,7 @@ public final class Reserves {
 
     private void decideMoves(int custodian, long lastIndex, boolean chosen) {
         RowQueue moves = undecidedMoves[custodian];
-        if (moves.isEmpty() || moves.get(moves.getHead(), MOVE_INDEX) > lastIndex) {
+        if (minMoveIndexes[custodian] > lastIndex) {
             return;
         }
         prefetchPostings(moves, lastIndex);
@@ -202,6 +211,7 @@ public final class Reserves {
             }
             moves.removeHead();
         }
+        minMoveIndexes[custodian] = moves.isEmpty() ? Long.MAX_VALUE : moves.get(moves.getHead(), MOVE_INDEX);
     }
 
     private void prefetchPostings(RowQueue moves, long lastIndex) {

@@ -3,6 +3,7 @@ package dev.mulberry.engine.ledger;
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
 import dev.mulberry.engine.idempotency.RequestTable;
+import dev.mulberry.engine.site.Counterparties;
 import dev.mulberry.engine.state.CacheLineLoader;
 import dev.mulberry.engine.state.KeyedRows;
 import dev.mulberry.engine.state.PoolPrefetcher;
@@ -30,13 +31,13 @@ public final class RowPrefetcher {
     public static final int ACCESS_BOOK = 4;
 
     /** Also its best posting. */
-    public static final int ACCESS_BEST_POSTING = 5;
+    private static final int ACCESS_BEST_POSTING = 5;
 
     private static final int CAPACITY = 128;
     private static final int MAX_PASS_COUNT = 3;
 
     /** A smaller batch uses too few of the pools. */
-    private static final int MIN_LOOKUPS_FOR_POOLS = 8;
+    private static final int MIN_LOOKUPS_FOR_POOLS = 2;
 
     private static final class Lookups {
         final long[] firstKeys = new long[CAPACITY];
@@ -47,6 +48,10 @@ public final class RowPrefetcher {
         final int[] positions = new int[CAPACITY];
 
         int count;
+
+        boolean hasKey(int index, long firstKey, long secondKey) {
+            return index >= 0 && firstKeys[index] == firstKey && secondKeys[index] == secondKey;
+        }
 
         void copyLookup(int source, int target, int position) {
             firstKeys[target] = firstKeys[source];
@@ -63,9 +68,15 @@ public final class RowPrefetcher {
     private final Postings postings;
     private final SumTrees trees;
     private final Books books;
+    private final Counterparties counterparties;
     private final RequestTable requests;
     private final int[] requestAccountIds = new int[3 * CAPACITY];
     private int requestCount;
+
+    /** The tree entries of deep books whose parents the next pass loads. */
+    private final int[] innerEntries = new int[CAPACITY];
+
+    private int innerEntryCount;
 
     public RowPrefetcher(ShardState state) {
         pools = state.store().getPoolPrefetcher();
@@ -73,6 +84,7 @@ public final class RowPrefetcher {
         postings = state.postings();
         trees = postings.getTrees();
         books = state.books();
+        counterparties = state.controls().getCounterparties();
         requests = state.requests();
     }
 
@@ -83,6 +95,12 @@ public final class RowPrefetcher {
     public void addRequest(int accountId) {
         requestAccountIds[requestCount] = accountId;
         requestCount = Math.min(requestCount + 1, CAPACITY - 1);
+    }
+
+    public void addOrder(int accountId, int instrumentId, int postingSide) {
+        addRequest(accountId);
+        counterparties.prefetchFirmId(accountId, loader);
+        addBook(instrumentId, postingSide, ACCESS_BEST_POSTING);
     }
 
     public void addPosting(int accountId, long requestId, int instrumentId, int access) {
@@ -117,19 +135,21 @@ public final class RowPrefetcher {
             prefetchBook(bookLookups.positions[index]);
         }
         loader.loadLines();
-        for (int pass = 0; pass < MAX_PASS_COUNT && getLookupCount() > 0; pass++) {
+        for (int pass = 0; pass < MAX_PASS_COUNT && getLookupCount() + innerEntryCount > 0; pass++) {
+            advanceInnerEntries();
             advancePostingLookups();
             advanceBookLookups();
             loader.loadLines();
         }
         postingLookups.count = 0;
         bookLookups.count = 0;
+        innerEntryCount = 0;
     }
 
-    /** A hot book repeats its keys, and its rows are cached. */
+    /** A hot instrument repeats the keys of its two books, and their rows are cached. */
     private void addLookup(Lookups lookups, KeyedRows rows, long firstKey, long secondKey, int access) {
         int index = lookups.count;
-        if (index > 0 && lookups.firstKeys[index - 1] == firstKey && lookups.secondKeys[index - 1] == secondKey) {
+        if (lookups.hasKey(index - 1, firstKey, secondKey) || lookups.hasKey(index - 2, firstKey, secondKey)) {
             return;
         }
         lookups.firstKeys[index] = firstKey;
@@ -138,6 +158,16 @@ public final class RowPrefetcher {
         lookups.positions[index] = rows.prefetchBucket(firstKey, secondKey, loader);
         // Beyond the capacity, a lookup is dropped. A branch for that rare case would deoptimize its callers.
         lookups.count = Math.min(index + 1, CAPACITY - 1);
+    }
+
+    private void advanceInnerEntries() {
+        int remainingCount = 0;
+        for (int index = 0; index < innerEntryCount; index++) {
+            int parentEntry = trees.prefetchParentEntry(innerEntries[index], loader);
+            innerEntries[remainingCount] = parentEntry;
+            remainingCount += Integer.signum(parentEntry);
+        }
+        innerEntryCount = remainingCount;
     }
 
     private void advancePostingLookups() {
@@ -185,7 +215,9 @@ public final class RowPrefetcher {
         } else {
             loader.addLine(books.getRecords().getAddress(book));
         }
-        trees.prefetchLeafEntry(posting, loader);
+        int entry = trees.prefetchLeafEntry(posting, loader);
+        innerEntries[innerEntryCount] = entry;
+        innerEntryCount += Integer.signum(entry);
         if (access == ACCESS_RANK) {
             trees.prefetchRoot(book, loader);
         } else if (access == ACCESS_DELETION) {

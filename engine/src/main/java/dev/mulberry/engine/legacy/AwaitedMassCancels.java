@@ -13,7 +13,6 @@ import dev.mulberry.engine.state.KeyedRows;
 import dev.mulberry.engine.state.RequestRows;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.RowScan;
-import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.Treaps;
 
 /**
@@ -56,7 +55,7 @@ final class AwaitedMassCancels extends RequestRows {
     private final Treaps trees;
 
     private final RowScan evictionScan;
-    private final Scalar highestTimestamp;
+    private long highestTimestamp;
 
     AwaitedMassCancels(ShardState state) {
         super(state.store(), "awaitedMassCancels.scopes", SCOPE_LAYOUT);
@@ -65,14 +64,18 @@ final class AwaitedMassCancels extends RequestRows {
         rows = new KeyedRows(state.store(), "awaitedMassCancels.rows", ROW_LAYOUT);
         trees = new Treaps(table, TREE_ROOT, rows.getTable(), TREE_COLUMNS);
         evictionScan = new RowScan(state.store(), "awaitedMassCancels.evictionScan", rows);
-        highestTimestamp = state.store().createScalar("awaitedMassCancels.highestTimestamp");
+        state.store()
+                .addScalar(
+                        "awaitedMassCancels.highestTimestamp",
+                        () -> highestTimestamp,
+                        value -> highestTimestamp = value);
     }
 
     /** Adds {@code massCancel}, or replaces its row. This site must have no copy of it. */
     void addMassCancel(Request massCancel, long acceptanceTimestamp) {
         removeMassCancel(massCancel.accountId, massCancel.requestId, massCancel.instrumentId);
         evictExpiredRows();
-        highestTimestamp.set(Math.max(acceptanceTimestamp, highestTimestamp.get()));
+        highestTimestamp = Math.max(acceptanceTimestamp, highestTimestamp);
         int latestRow = findLatestRow(massCancel.accountId, massCancel.instrumentId);
         int scope = latestRow == NO_ROW
                 ? insertRequest(massCancel.accountId, 0, massCancel.instrumentId)
@@ -107,7 +110,7 @@ final class AwaitedMassCancels extends RequestRows {
     /** Returns the row of the scope's latest mass cancel if its limit includes {@code timestamp}, and otherwise {@code NO_ROW}. */
     int findCoveringRow(int accountId, int instrumentId, long timestamp) {
         long minAcceptanceTimestamp = timestamp - MAX_CLOCK_DIFFERENCE_NANOS;
-        int row = highestTimestamp.get() < minAcceptanceTimestamp ? NO_ROW : findLatestRow(accountId, instrumentId);
+        int row = highestTimestamp < minAcceptanceTimestamp ? NO_ROW : findLatestRow(accountId, instrumentId);
         return row != NO_ROW && getAcceptanceTimestamp(row) >= minAcceptanceTimestamp ? row : NO_ROW;
     }
 
@@ -121,7 +124,7 @@ final class AwaitedMassCancels extends RequestRows {
 
     /** Returns whether the posting or order {@code request} must be refused, because an awaited mass cancel would end it. */
     boolean blocksRequest(Request request) {
-        return !hasRefusalEnded(highestTimestamp.get())
+        return !hasRefusalEnded(highestTimestamp)
                 && (blocksScope(request.accountId, request.instrumentId)
                         || blocksScope(request.accountId, ALL_INSTRUMENTS));
     }

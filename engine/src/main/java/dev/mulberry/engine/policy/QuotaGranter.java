@@ -47,6 +47,9 @@ public final class QuotaGranter {
     /** Requests that were due when they arrived, but found the work budget exhausted. */
     private final DeferredGrants overdueGrants;
 
+    /** Derived from both queues, because it is read after every command. */
+    private long nextGrantNanos = Long.MAX_VALUE;
+
     private final DeferredGrants.Grant grant = new DeferredGrants.Grant();
     private final Table claims;
 
@@ -76,6 +79,7 @@ public final class QuotaGranter {
         this.policies = policies;
         deferredGrants = new DeferredGrants(state.store(), "deferredGrants");
         overdueGrants = new DeferredGrants(state.store(), "overdueGrants");
+        state.store().addRestoreListener(this::updateNextGrant);
         trees = state.postings().getTrees();
         this.orders = orders;
         this.quotaRequester = quotaRequester;
@@ -112,16 +116,18 @@ public final class QuotaGranter {
             executeGrant();
         } else if (grant.quantity > 0) {
             (isDue ? overdueGrants : deferredGrants).add(grant, dueNanos);
+            updateNextGrant();
         }
     }
 
     public long getNextGrantNanos() {
-        return Math.min(deferredGrants.getNextDueNanos(), overdueGrants.getNextDueNanos());
+        return nextGrantNanos;
     }
 
     public void executeNextGrant() {
         (overdueGrants.getNextDueNanos() < deferredGrants.getNextDueNanos() ? overdueGrants : deferredGrants)
                 .removeNext(grant);
+        updateNextGrant();
         executeGrant();
     }
 
@@ -255,5 +261,9 @@ public final class QuotaGranter {
                 withholdsByPrice() ? state.contacts().getAvailableSites() | Sites.toSet(grant.requester) : Sites.ALL;
         return quotaRequester.isFillableFrom(orders.loadOrder(row, order), sites)
                 || (search.isReached() && orders.hasTimer(row) && !orders.isSuspended(row));
+    }
+
+    private void updateNextGrant() {
+        nextGrantNanos = Math.min(deferredGrants.getNextDueNanos(), overdueGrants.getNextDueNanos());
     }
 }

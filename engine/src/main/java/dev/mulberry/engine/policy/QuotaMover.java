@@ -33,6 +33,9 @@ public final class QuotaMover {
 
     private final Batch reserveBatch = new Batch();
 
+    /** Every match flushes, and few have moved quota. Valid during one step, so not part of the state. */
+    private boolean mayHaveItems;
+
     public QuotaMover(ShardState state, EventLog log) {
         this.state = state;
         postings = state.postings();
@@ -142,8 +145,11 @@ public final class QuotaMover {
     }
 
     public void flush() {
-        shareBatch.flush();
-        reserveBatch.flush();
+        if (mayHaveItems) {
+            mayHaveItems = false;
+            shareBatch.flush();
+            reserveBatch.flush();
+        }
     }
 
     /** After acknowledging a cancel or a reduction, a site must leave its quota where the requester believes it is. Under a minimum fill quantity, the home retires only its own share, and so collects the others. */
@@ -206,6 +212,7 @@ public final class QuotaMover {
                         .set(EventField.SITE, site)
                         .set(EventField.EPOCH, epoch);
             }
+            mayHaveItems = true;
             itemPostings[event.getItemCount()] = posting;
             event.addItem(
                     postings.getAccountId(posting),

@@ -1,5 +1,6 @@
 package dev.mulberry.engine.site;
 
+import dev.mulberry.engine.state.CacheLineLoader;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.Table;
@@ -48,6 +49,10 @@ public final class Counterparties {
 
     public int getFirmId(int accountId) {
         return firmIds.getInt(accountId >> 1, accountId & 1);
+    }
+
+    public void prefetchFirmId(int accountId, CacheLineLoader loader) {
+        loader.addLine(firmIds.getAddress(accountId >> 1));
     }
 
     /** Returns the number of accounts whose firms this shard has, or 0 under earlier rules. */

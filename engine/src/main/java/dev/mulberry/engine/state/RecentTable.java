@@ -25,6 +25,11 @@ public final class RecentTable {
     private final CacheLineLoader loader;
     private long lastSequence;
     private long evictedSequence;
+
+    /** Caches the time of the oldest entry, which every entry of the log reads. A sequence of 0 marks it as invalid. */
+    private long oldestTimeSequence;
+
+    private int oldestTime;
     private final int capacity;
     private final int ringMask;
     private final int bucketMask;
@@ -37,6 +42,7 @@ public final class RecentTable {
         loader = store.getLoader();
         store.addScalar(name + ".lastSequence", () -> lastSequence, value -> lastSequence = value);
         store.addScalar(name + ".evictedSequence", () -> evictedSequence, value -> evictedSequence = value);
+        store.addRestoreListener(() -> oldestTimeSequence = 0);
         this.capacity = capacity;
         // With spare room in the ring, the newest entries never share a page with the oldest, which can be discarded.
         ringMask = 2 * Math.max(capacity, entries.getRowsPerBlock()) - 1;
@@ -83,6 +89,13 @@ public final class RecentTable {
         return ABSENT;
     }
 
+    /** Adds the rows that the next {@code count} appends will write. Two rows share a cache line. */
+    public void prefetchAppends(int count) {
+        for (int index = 1; index <= count + 1; index += 2) {
+            loader.addLine(entries.getAddress(getRow(lastSequence + index)));
+        }
+    }
+
     public long getOldestFirstKey() {
         return entries.get(getOldestRow(), FIRST_KEY);
     }
@@ -101,7 +114,11 @@ public final class RecentTable {
     }
 
     public int getOldestTime() {
-        return entries.getInt(getOldestRow(), TIME);
+        if (oldestTimeSequence != evictedSequence + 1 || getCount() == 0) {
+            oldestTimeSequence = getCount() == 0 ? 0 : evictedSequence + 1;
+            oldestTime = entries.getInt(getOldestRow(), TIME);
+        }
+        return oldestTime;
     }
 
     public void evictOldest() {

@@ -44,6 +44,7 @@ public final class SumTreeWriter {
         int entry = nodes.getLeafEntry(row);
         if (isRoot(entry)) {
             nodes.reorderEntry(entry, majorKey, minorKey);
+            trees.clearFirstRowCache();
             return;
         }
         int threshold = nodes.getThreshold(entry);
@@ -55,6 +56,7 @@ public final class SumTreeWriter {
 
     /** Removes {@code row}, and leaves its weights in {@link #rowWeights}. */
     public void remove(int row) {
+        trees.clearFirstRowCache();
         int entry = nodes.getLeafEntry(row);
         nodes.readWeights(entry, rowWeights);
         nodes.addAlongPath(entry, rowWeights, -1);
@@ -84,6 +86,7 @@ public final class SumTreeWriter {
             signs |= rowWeights[weight];
         }
         if (signs != 0) {
+            trees.clearFirstRowCache();
             nodes.addAlongPath(entry, rowWeights, -1);
         }
         return signs < 0;
@@ -91,7 +94,11 @@ public final class SumTreeWriter {
 
     /** Reduces two weights of a row. */
     public void subtractWeights(int row, int firstWeight, long firstAmount, int secondWeight, long secondAmount) {
-        nodes.subtractAlongPath(nodes.getLeafEntry(row), firstWeight, firstAmount, secondWeight, secondAmount);
+        int entry = nodes.getLeafEntry(row);
+        nodes.subtractAlongPath(entry, firstWeight, firstAmount, secondWeight, secondAmount);
+        if (nodes.getWeight(entry, firstWeight) == 0 || nodes.getWeight(entry, secondWeight) == 0) {
+            trees.clearFirstRowCache();
+        }
     }
 
     public void setThreshold(int row, long threshold) {

@@ -19,11 +19,18 @@ import static dev.mulberry.engine.state.TreeNodes.getRoot;
 public final class SumTrees {
     public static final int WEIGHT_COUNT = 5;
 
+    private static final int NO_TREE = -1;
+
     private final TreeNodes nodes;
+
+    /** For each weight, the tree and the result of the last {@link #findFirstWeighted}, which one order calls several times. */
+    private final int[] firstRowCache = new int[2 * WEIGHT_COUNT];
 
     /** Creates empty trees over {@code rows}, whose long column {@code entryColumn} they own. */
     public SumTrees(StateStore store, String name, Table rows, int entryColumn) {
         nodes = new TreeNodes(store, name, rows, entryColumn);
+        clearFirstRowCache();
+        store.addRestoreListener(this::clearFirstRowCache);
     }
 
     public long getMajorKey(int row) {
@@ -72,7 +79,12 @@ public final class SumTrees {
 
     /** Returns the first row whose {@code weight} is positive, or {@link Table#NO_ROW}. */
     public int findFirstWeighted(int tree, int weight) {
-        return findByPrefixSum(tree, weight, 0);
+        int slot = 2 * weight;
+        if (firstRowCache[slot] != tree) {
+            firstRowCache[slot] = tree;
+            firstRowCache[slot + 1] = findByPrefixSum(tree, weight, 0);
+        }
+        return firstRowCache[slot + 1];
     }
 
     public int findNextWeighted(int row, int weight) {
@@ -102,9 +114,24 @@ public final class SumTrees {
         nodes.prefetchRows(getRoot(tree), lineCount, loader);
     }
 
-    /** Adds the row's entry and its node's header. It reads the row. */
-    public void prefetchLeafEntry(int row, CacheLineLoader loader) {
-        nodes.prefetchEntry(nodes.getLeafEntry(row), loader);
+    /** Adds the row's entry and its node's header, which it finds in the row. Returns the entry, or {@code NO_ROW} if it is in a root. */
+    public int prefetchLeafEntry(int row, CacheLineLoader loader) {
+        int entry = nodes.getLeafEntry(row);
+        nodes.prefetchEntry(entry, loader);
+        return TreeNodes.isRoot(entry) ? NO_ROW : entry;
+    }
+
+    /** Like {@link #prefetchLeafEntry}, for the parent of an entry that an earlier call has returned. */
+    public int prefetchParentEntry(int entry, CacheLineLoader loader) {
+        int parentEntry = nodes.prefetchParentEntry(entry, loader);
+        return TreeNodes.isRoot(parentEntry) ? NO_ROW : parentEntry;
+    }
+
+    /** Must follow each change of a row's position, and each change of a weight from or to 0. */
+    void clearFirstRowCache() {
+        for (int weight = 0; weight < WEIGHT_COUNT; weight++) {
+            firstRowCache[2 * weight] = NO_TREE;
+        }
     }
 
     TreeNodes getNodes() {

@@ -327,6 +327,13 @@ final class TreeNodes {
         loader.addLine(getSlotAddress(header, entry));
     }
 
+    /** Adds the entry that refers to the node of {@code entry}, and returns it. It reads the header of that node. */
+    int prefetchParentEntry(int entry, CacheLineLoader loader) {
+        int parentEntry = getParentEntry(getNode(entry));
+        prefetchEntry(parentEntry, loader);
+        return parentEntry;
+    }
+
     int allocateNode(int height) {
         int node = freeNodes.takeRow();
         setHeight(node, height);
