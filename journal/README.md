@@ -73,6 +73,7 @@ describes its own time. The [manual](../README.md#documentation) describes today
 | [How does matching skip a blocked counterparty?](decisions/counterparty-permissions.md) | A bit per pair in each shard; an order plans by posting where sums would include a blocked one | Yes |
 | [How are trades and open orders reported?](decisions/trade-reports.md) | The client merges pages of each origin log; a firm never changes | Yes |
 | [Where are an order's terms, and refusals, recorded?](decisions/order-record.md) | In a trailer of the first event that no replica decodes; in bounded files of each node | Yes |
+| [What does a bust change, and who logs it?](decisions/trade-busts.md) | No balance; any site that has the fill | Yes |
 | [How does Python connect?](decisions/python-client.md) | Through the Java library in a child process | Yes |
 | **The order path** | | |
 | [When does a loop send and propose?](decisions/pacing.md) | At paced intervals, in a pipeline of stages | Yes, with [other intervals](decisions/loop-scheduling.md) |

@@ -4,6 +4,7 @@ from .errors import MulberryError, OutcomeUnknownError, RequestRejectedError
 from .model import (
     Amend,
     Book,
+    Bust,
     Cancel,
     ControlChange,
     CounterpartyPermission,
@@ -30,6 +31,7 @@ from .session import Session, Stream, connect
 __all__ = [
     "Amend",
     "Book",
+    "Bust",
     "Cancel",
     "ControlChange",
     "CounterpartyPermission",

@@ -5,7 +5,7 @@ from decimal import Decimal
 from typing import Any, TypeVar
 
 from .errors import MulberryError, OutcomeUnknownError, RequestRejectedError
-from .model import Book, Fill, FillBatch, Level, Outcome, Report, Request, Resolution, Side, Stage
+from .model import Book, Bust, Fill, FillBatch, Level, Outcome, Report, Request, Resolution, Side, Stage
 
 JsonObject = dict[str, Any]
 T = TypeVar("T")
@@ -89,6 +89,7 @@ def decode_fill_batch(result: JsonObject) -> FillBatch:
         tuple(result["confirmed_through"]),
         tuple(result["lost_after"]),
         tuple(result["unreachable_sites"]),
+        tuple(decode_record(Bust, bust) for bust in result["busts"]),
     )
 
 

@@ -246,6 +246,22 @@ class OpenRequest:
 
 
 @dataclass(frozen=True, slots=True)
+class Bust:
+    """An operator has annulled the fill fill_id. A resumed stream can have a second bust of one fill."""
+
+    fill_id: str
+    bust_id: str
+    timestamp: int
+    account_id: int
+    instrument: str
+    request_id: int
+    side: Side
+    price: Decimal
+    quantity: int
+    reason: str
+
+
+@dataclass(frozen=True, slots=True)
 class FillBatch:
     """The next fills of a stream. Store token in the transaction that stores them, and resume from it."""
 
@@ -255,6 +271,7 @@ class FillBatch:
     confirmed_through: tuple[str, ...]
     lost_after: tuple[str, ...]
     unreachable_sites: tuple[str, ...]
+    busts: tuple[Bust, ...] = ()
 
     def confirms_fill(self, fill_id: str) -> bool:
         """Returns whether this batch says that a fill of this or an earlier batch survives the loss of a site."""

@@ -134,6 +134,15 @@ class SessionTest(unittest.TestCase):
         with self.assertRaisesRegex(mulberry.RequestRejectedError, "at most 254 bytes"):
             self.trader.submit(Order(self.bond, Side.BUY, 100, 1, parties="x" * 255)).result()
 
+    def test_a_stream_has_the_bust_of_a_fill(self) -> None:
+        with self.dealer.stream_fills() as stream:
+            next(stream)
+            fill = self.trader.submit(Order(self.bond, Side.BUY, 100, 2), wait=Stage.CONFIRMATION).result().fills[0]
+            run_command("trades", "bust", fill.fill_id, "--reason=wrong price", "--site=b")
+
+            (bust,) = next(batch.busts for batch in stream if batch.busts)
+        self.assertEqual((bust.fill_id, bust.side, bust.reason), (fill.fill_id, Side.SELL, "wrong price"))
+
     def test_a_stream_confirms_a_fill(self) -> None:
         with self.trader.stream_fills() as stream:
             fill_id = self.trader.buy(self.bond, 100, 1).fills[0].fill_id

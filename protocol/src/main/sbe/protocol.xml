@@ -652,6 +652,8 @@
     <field name="instrumentId" id="8" type="int32" description="-1 for every instrument of the shard"/>
     <field name="account" id="9" type="partyName" description="Only the trades of this account; empty for all"/>
     <field name="firm" id="10" type="partyName" description="Only the trades in which this firm is on either side; empty for all"/>
+    <field name="bustsAsRows" id="11" type="BooleanType"
+           description="For a follower: no fill has the status BUSTED, and the first bust of each is a further row with its own timestamp"/>
   </sbe:message>
 
   <!-- Gateway: the answer to TradeQuery. A page may be short, or empty, before the range ends. -->
@@ -667,7 +669,10 @@
       <data name="firmName" id="9" type="varText" description="Empty if the account has none"/>
     </group>
     <group name="trades" id="10">
-      <field name="position" id="11" type="logPosition" description="With the query's shard and origin, the fill id"/>
+      <field name="position" id="11" type="logPosition" description="With the query's shard and fillOrigin, the fill id"/>
+      <field name="fillOrigin" id="43" type="uint8"/>
+      <field name="bustOrigin" id="41" type="uint8"/>
+      <field name="bustPosition" id="42" type="logPosition" description="That of the bust's event if the status is BUSTED; else 0"/>
       <field name="timestamp" id="12" type="timestamp"/>
       <field name="status" id="13" type="TradeStatus"/>
       <field name="instrumentId" id="14" type="int32"/>

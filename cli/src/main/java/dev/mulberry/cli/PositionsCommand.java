@@ -48,7 +48,8 @@ final class PositionsCommand extends ReportCommand {
                 "bought_value",
                 "sold_value",
                 "trades",
-                "unconfirmed_trades");
+                "unconfirmed_trades",
+                "busted_trades");
         for (Position position : positions.listPositions()) {
             table.addRow(
                     position.getOwner().firm(),
@@ -60,7 +61,8 @@ final class PositionsCommand extends ReportCommand {
                     position.getBoughtValue().stripTrailingZeros(),
                     position.getSoldValue().stripTrailingZeros(),
                     position.getTradeCount(),
-                    position.getUnconfirmedTradeCount());
+                    position.getUnconfirmedTradeCount(),
+                    position.getBustedTradeCount());
         }
         printTable(table);
         return ExitCode.OK;

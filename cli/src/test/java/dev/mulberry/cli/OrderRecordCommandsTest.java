@@ -114,6 +114,70 @@ class OrderRecordCommandsTest {
         waitUntilStable();
     }
 
+    @Test
+    void bustIsIdempotentAcrossSitesReturnsNoQuantityAndShowsInEveryReport() throws Exception {
+        String fillId = tradeAndGetFillId("BUSTED", "b");
+        waitUntilStable();
+        commands.assertFails("trades bust " + fillId + " --reason x" + formatLogon("auditor"), "NOT_PERMITTED");
+        commands.assertFails("trades bust " + fillId + " --reason ~", "must not be blank");
+        commands.assertFails("trades bust " + fillId + "999 --reason x", "this site has no event");
+        commands.assertFails("trades bust " + fillId.replaceAll("\\d+$", "1") + " --reason x", "not a fill");
+        commands.assertFails("trades bust 17 --reason x", "is not an id such as");
+
+        String answer = commands.runSuccessfully("trades bust " + fillId + " --reason =fat~finger --site c");
+        Path export = waitUntilStable();
+
+        assertThat(answer).contains(fillId, "BUSTED", "CONFIRMED");
+        assertThat(commands.runSuccessfully("trades bust " + fillId + " --reason again"))
+                .isEqualTo(answer);
+        assertThat(Files.readString(export)).containsOnlyOnce(fillId + ",'=fat finger\r\n");
+        assertThat(exportTrades("BUSTED"))
+                .singleElement()
+                .asString()
+                .startsWith(fillId)
+                .contains(",7,BUSTED,");
+        assertThat(runAs("bank", "positions --instrument BUSTED --json")).contains("\"sold\":0", "\"busted_trades\":1");
+        assertThat(runAs("bank", "orders list --instrument BUSTED --json")).contains("\"remaining\":293");
+        assertThat(runAs("bank", "explain BUSTED 11")).contains("busted fill " + fillId, "=fat finger");
+        assertThat(commands.runSuccessfully("explain BUSTED 12")).contains("The operator operator busted fill");
+    }
+
+    @Test
+    void bustsOnBothSidesOfAPartitionBecomeOne() throws Exception {
+        String fillId = tradeAndGetFillId("SPLIT", "a");
+        waitUntilStable();
+
+        cluster.applyFault(new Fault(Fault.Kind.PARTITION, "c"));
+        try {
+            commands.assertFails(
+                    "trades bust " + fillId + " --reason first --site c --wait 1", "in force at this site");
+            assertThat(runAs("fund", "explain SPLIT 12 --site c")).contains("first");
+            commands.runSuccessfully("trades bust " + fillId + " --reason second --site b");
+        } finally {
+            cluster.applyFault(new Fault(Fault.Kind.HEAL, "c"));
+        }
+
+        assertThat(exportTrades("SPLIT"))
+                .singleElement()
+                .asString()
+                .contains(",BUSTED,")
+                .matches(".*,c0-\\d+-\\d+");
+    }
+
+    private static String tradeAndGetFillId(String symbol, String site) {
+        runAs("bank", "post " + symbol + " --side sell --price 9.95 --quantity 300 --request-id 11 --site " + site);
+        String report = runAs(
+                "fund",
+                "order " + symbol + " --side buy --price 99.5 --quantity 7 --request-id 12 --json --site " + site);
+        return AccessRecords.parseObject(report).path("fill_id").asText();
+    }
+
+    private static List<String> exportTrades(String symbol) throws IOException {
+        Path file = nameFile();
+        commands.runSuccessfully("trades export " + file + " --wait 60 --instrument " + symbol);
+        return Files.readAllLines(file).stream().skip(1).toList();
+    }
+
     /** Returns an export, which waits for the events of all sites. */
     private static Path waitUntilStable() {
         Path file = nameFile();

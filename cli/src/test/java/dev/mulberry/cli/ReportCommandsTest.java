@@ -24,7 +24,7 @@ class ReportCommandsTest {
     private static final String SECRET = "a-secret-for-the-test-accounts";
     private static final String HEADER =
             "fill_id,time,instrument,buyer,seller,price,quantity,status,buyer_firm,seller_firm,"
-                    + "value,taker_side,buyer_id,seller_id,buyer_request_id,seller_request_id";
+                    + "value,taker_side,buyer_id,seller_id,buyer_request_id,seller_request_id,bust_id";
 
     @TempDir
     static Path directory;
@@ -67,9 +67,9 @@ class ReportCommandsTest {
         assertThat(rows)
                 .map(row -> row.substring(row.indexOf("TRADED")))
                 .containsExactly(
-                        "TRADED,fund-1,bank,99.5,30,CONFIRMED,Acme,\"Crédit Nord, S.A.\",2985,BUY,2,1,3,1",
-                        "TRADED,bank,fund-2,99,10,CONFIRMED,\"Crédit Nord, S.A.\",Acme,990,SELL,1,3,2,4",
-                        "TRADED,solo,bank,99.5,5,CONFIRMED,,\"Crédit Nord, S.A.\",497.5,BUY,4,1,5,1");
+                        "TRADED,fund-1,bank,99.5,30,CONFIRMED,Acme,\"Crédit Nord, S.A.\",2985,BUY,2,1,3,1,",
+                        "TRADED,bank,fund-2,99,10,CONFIRMED,\"Crédit Nord, S.A.\",Acme,990,SELL,1,3,2,4,",
+                        "TRADED,solo,bank,99.5,5,CONFIRMED,,\"Crédit Nord, S.A.\",497.5,BUY,4,1,5,1,");
         assertThat(exportTrades("auditor", "--instrument TRADED --site c --firm Crédit~Nord,~S.A."))
                 .isEqualTo(rows);
         assertThat(exportTrades("auditor", "--instrument TRADED --firm Acme")).isEqualTo(rows.subList(0, 2));
@@ -90,7 +90,7 @@ class ReportCommandsTest {
 
         assertThat(runAs("auditor", "positions --instrument TRADED --by firm --firm Acme --json"))
                 .isEqualTo(
-                        "{\"firm\":\"Acme\",\"instrument\":\"TRADED\",\"bought\":30,\"sold\":10,\"net\":20,\"bought_value\":2985,\"sold_value\":990,\"trades\":2,\"unconfirmed_trades\":0}\n");
+                        "{\"firm\":\"Acme\",\"instrument\":\"TRADED\",\"bought\":30,\"sold\":10,\"net\":20,\"bought_value\":2985,\"sold_value\":990,\"trades\":2,\"unconfirmed_trades\":0,\"busted_trades\":0}\n");
         assertThat(runAs("bank", "positions --instrument TRADED --json"))
                 .hasLineCount(1)
                 .contains("\"account\":\"bank\"", "\"net\":-25");

@@ -1,6 +1,7 @@
 package dev.mulberry.client;
 
 import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.FillBust;
 import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.Request;
@@ -73,6 +74,11 @@ final class GuardedListener implements SessionListener {
     @Override
     public void onCancelRepeatAbandoned(Request cancel) {
         runCallback("onCancelRepeatAbandoned", () -> delegate.onCancelRepeatAbandoned(cancel));
+    }
+
+    @Override
+    public void onFillBusted(FillBust bust) {
+        runCallback("onFillBusted", () -> delegate.onFillBusted(bust));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.mulberry.client;
 
 import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.FillBust;
 import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.Outcome;
@@ -153,6 +154,11 @@ final class RequestTracker implements SessionListener {
     @Override
     public void onCancelRepeatAbandoned(Request cancel) {
         delegate.onCancelRepeatAbandoned(cancel);
+    }
+
+    @Override
+    public void onFillBusted(FillBust bust) {
+        delegate.onFillBusted(bust);
     }
 
     @Override

@@ -4,6 +4,7 @@ import static dev.mulberry.fix.FixClient.getField;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.Session;
+import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.OpenRequest;
 import dev.mulberry.client.model.ReportFilter;
 import dev.mulberry.protocol.AccountRole;
@@ -84,6 +85,30 @@ class VenueReportsTest extends SharedVenueFixture {
             viewer.expectMessage("35=AE|568=bond|54=2");
             viewer.expectMessage("35=AQ|750=1|748=2");
         }
+    }
+
+    @Test
+    void aBustIsReportedOnceAlsoAfterACrashAndToADropCopy() throws Exception {
+        String bust = "35=8|150=H|32=30|31=99.5|58=BUSTED: wrong price|527=" + getField(fill, 527);
+        try (FixClient viewer = venue.logOn(1, venue.addAccount(AccountRole.VIEWER), DROP_COPY);
+                Session operator = venue.connectOperator(2)) {
+            EventId fillId = EventId.parse(getField(fill, 527));
+            operator.getPendingSites(fillId).get();
+            operator.getReports()
+                    .bustFill(fillId, "wrong price")
+                    .getConfirmation()
+                    .get();
+
+            dealer.expectMessage(bust + "|11=offer|39=1|14=30|151=2970|19=" + getField(fill, 17));
+            viewer.expectMessage(bust + "|54=1");
+            viewer.expectMessage(bust + "|54=2");
+        }
+        venue.crashAndRestartGateway(0, 0);
+        dealer.resumeSession(() -> venue.openSocket(0), FixVenue.PASSWORD_FIELD);
+        dealer.expectMessage("35=A");
+        dealer.sendMessage("AD", "568=day|569=0|580=1|75=" + getField(fill, 75));
+        dealer.expectMessage("35=AQ|568=day|750=0");
+        dealer.expectMessage("35=AQ|568=day|750=1|748=0");
     }
 
     @Test

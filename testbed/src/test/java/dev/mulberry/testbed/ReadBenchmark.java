@@ -5,6 +5,7 @@ import dev.mulberry.client.MulberryClient;
 import dev.mulberry.client.Session;
 import dev.mulberry.client.model.AccountDefinition;
 import dev.mulberry.client.model.Cursor;
+import dev.mulberry.client.model.HistoryPage;
 import dev.mulberry.client.model.HistoryQuery;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Order;
@@ -27,6 +28,7 @@ import dev.mulberry.protocol.Secrets;
 import dev.mulberry.server.config.ClusterConfiguration;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -115,6 +117,7 @@ final class ReadBenchmark {
                 () -> trader.getRequestStatus(instruments.getFirst(), fillCount + 1L)
                         .join());
         measureReports(dealer, trader);
+        measureOrderRecord(traderName, fillCount);
         SessionOptions replay = SessionOptions.of(dealerName, secret).withResumeToken(ResumeToken.BEGINNING);
         printTime("replay of " + fillCount + " fills", () -> replayFills(replay, fillCount));
         printTime("replay with a window of 1 MiB", () -> replayFills(replay.withReportWindow(1 << 20), fillCount));
@@ -131,6 +134,24 @@ final class ReadBenchmark {
             dealer.send(MassCancel.ofAllInstruments(postingCount + 1L));
             counts.get(ReportType.CANCELLED).acquireUninterruptibly(postingCount);
         });
+    }
+
+    private void measureOrderRecord(String traderName, int lastOrderId) {
+        for (int orderId : List.of(1, lastOrderId)) {
+            List<HistoryPage.Event> events = new ArrayList<>();
+            printTime(
+                    "history of order " + orderId + " of "
+                            + selectInstrument(orderId).symbol(),
+                    () -> events.addAll(operator.getReports()
+                            .readRequestHistory(traderName, selectInstrument(orderId), orderId)
+                            .join()));
+            printTime(
+                    "bust of " + events.getLast().eventId() + ", to its confirmation",
+                    () -> operator.getReports()
+                            .bustFill(events.getLast().eventId(), "a benchmark")
+                            .getConfirmation()
+                            .join());
+        }
     }
 
     private void measureReports(Session dealer, Session trader) {

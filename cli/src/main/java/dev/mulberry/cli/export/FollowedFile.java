@@ -5,8 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.mulberry.client.history.EventToken;
 import dev.mulberry.client.history.HistoryBatch;
 import dev.mulberry.client.model.EventId;
-import dev.mulberry.node.runtime.NodeId;
-import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.storage.file.DurableFiles;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -35,7 +33,10 @@ import java.util.stream.IntStream;
 public final class FollowedFile implements AutoCloseable {
     private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(1);
     private static final Pattern ROW_START = Pattern.compile(
-            "(\\d+,|\\{\"shard\":\\d+,\"event_id\":\"|\\{\"fill_id\":\")?(?<site>[abc])(?<incarnation>\\d+)-(?<shard>\\d+)-(?<index>\\d+)");
+            "((?<historyPrefix>\\d+,|\\{\"shard\":\\d+,\"event_id\":\")|\\{\"fill_id\":\")?(?<id>[abc]\\d+-\\d+-\\d+)");
+
+    /** The last column of a trade's row. If it has a value, that event and not the fill caused the row. */
+    private static final Pattern BUST_ID = Pattern.compile("[,\"](?<id>[abc]\\d+-\\d+-\\d+)(\r|\"})\n$");
 
     private final SortedMap<Integer, ShardDigest> digestsByShard = new TreeMap<>();
     private final FileChannel channel;
@@ -227,10 +228,9 @@ public final class FollowedFile implements AutoCloseable {
                 if (!id.lookingAt()) {
                     break;
                 }
-                long position =
-                        LogPosition.pack(Integer.parseInt(id.group("incarnation")), Long.parseLong(id.group("index")));
-                token = token.withEvent(new EventId(
-                        Integer.parseInt(id.group("shard")), NodeId.parseSiteName(id.group("site")), position));
+                Matcher bustId = BUST_ID.matcher(row);
+                boolean isBustRow = id.group("historyPrefix") == null && bustId.find();
+                token = token.withEvent(EventId.parse((isBustRow ? bustId : id).group("id")));
                 length += row.length();
                 row.setLength(0);
             }

@@ -10,6 +10,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 
 /** The rows of {@code trades export}. */
@@ -30,7 +31,8 @@ public final class TradeFile {
             "buyer_id",
             "seller_id",
             "buyer_request_id",
-            "seller_request_id");
+            "seller_request_id",
+            "bust_id");
 
     private final Path file;
     private final ExportFormat format;
@@ -82,6 +84,7 @@ public final class TradeFile {
             row.putValue("seller_id", trade.seller().accountId());
             row.putValue("buyer_request_id", trade.buyerRequestId());
             row.putValue("seller_request_id", trade.sellerRequestId());
+            row.putValue("bust_id", Objects.toString(trade.bustId(), ""));
             row.endRow();
         }
         return row.finishText();

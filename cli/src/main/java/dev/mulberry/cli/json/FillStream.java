@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.mulberry.client.Session;
 import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.FillBust;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.session.SessionListener;
@@ -19,6 +20,8 @@ import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +34,8 @@ final class FillStream extends PolledStream implements SessionListener {
 
     private final boolean includesAllReports;
     private final List<Report> reports = new ArrayList<>();
+
+    private final List<FillBust> busts = new ArrayList<>();
 
     /** By shard, origin and incarnation. */
     private final Map<List<Integer>, EventId> lastConfirmedIds = new LinkedHashMap<>();
@@ -70,6 +75,12 @@ final class FillStream extends PolledStream implements SessionListener {
     }
 
     @Override
+    public void onFillBusted(FillBust bust) {
+        busts.add(bust);
+        onChange();
+    }
+
+    @Override
     public void onConfirmed(int shard, int origin, long position) {
         lastConfirmedIds.put(
                 List.of(shard, origin, LogPosition.getIncarnation(position)), new EventId(shard, origin, position));
@@ -103,6 +114,7 @@ final class FillStream extends PolledStream implements SessionListener {
         return batchFailure != null
                 || hasNewState
                 || !reports.isEmpty()
+                || !busts.isEmpty()
                 || !lastConfirmedIds.isEmpty()
                 || !lastSurvivorIds.isEmpty();
     }
@@ -119,6 +131,8 @@ final class FillStream extends PolledStream implements SessionListener {
         batch.set("unreachable_sites", Results.describeSites(unreachableSites));
         List<Report> takenReports = List.copyOf(reports);
         reports.clear();
+        List<FillBust> takenBusts = List.copyOf(busts);
+        busts.clear();
         lastConfirmedIds.clear();
         lastSurvivorIds.clear();
         hasNewState = false;
@@ -127,19 +141,26 @@ final class FillStream extends PolledStream implements SessionListener {
             getSession().setReportsPaused(false);
         }
         Map<Integer, CompletableFuture<Instrument>> instrumentsById = new HashMap<>();
-        takenReports.forEach(
-                report -> instrumentsById.computeIfAbsent(report.instrumentId(), getSession()::findInstrument));
+        IntStream.concat(
+                        takenReports.stream().mapToInt(Report::instrumentId),
+                        takenBusts.stream().mapToInt(FillBust::instrumentId))
+                .forEach(id -> instrumentsById.computeIfAbsent(id, getSession()::findInstrument));
+        IntFunction<String> symbols =
+                id -> Objects.requireNonNull(instrumentsById.get(id)).join().symbol();
         return CompletableFuture.allOf(instrumentsById.values().toArray(CompletableFuture<?>[]::new))
                 .whenComplete((_, failure) -> batchFailure = failure)
-                .thenApply(_ -> batch.set(
-                        "reports",
-                        Results.describeAll(
-                                takenReports,
-                                report -> Results.describeReport(
-                                        report,
-                                        Objects.requireNonNull(instrumentsById.get(report.instrumentId()))
-                                                .join()
-                                                .symbol()))));
+                .thenApply(_ -> {
+                    batch.set(
+                            "busts",
+                            Results.describeAll(
+                                    takenBusts,
+                                    bust -> Results.describeBust(bust, symbols.apply(bust.instrumentId()))));
+                    return batch.set(
+                            "reports",
+                            Results.describeAll(
+                                    takenReports,
+                                    report -> Results.describeReport(report, symbols.apply(report.instrumentId()))));
+                });
     }
 
     @Override

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.mulberry.client.model.Book;
 import dev.mulberry.client.model.ControlChange;
 import dev.mulberry.client.model.CounterpartyPermission;
+import dev.mulberry.client.model.FillBust;
 import dev.mulberry.client.model.InstrumentDetails;
 import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.model.MulberryException;
@@ -83,6 +84,20 @@ final class Results {
                         .put("counterparty_account_id", report.counterpartyAccountId())
                         .put("counterparty_firm", report.counterpartyFirm())
                 : object;
+    }
+
+    static ObjectNode describeBust(FillBust bust, String symbol) {
+        return createObject()
+                .put("fill_id", bust.fillId().toString())
+                .put("bust_id", bust.eventId().toString())
+                .put("timestamp", bust.timestamp())
+                .put("account_id", bust.accountId())
+                .put("instrument", symbol)
+                .put("request_id", bust.requestId())
+                .put("side", bust.side().name())
+                .put("price", Prices.format(bust.price()))
+                .put("quantity", bust.quantity())
+                .put("reason", bust.reason());
     }
 
     static ObjectNode describeBook(Book book) {

@@ -18,6 +18,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @ParameterizedClass
@@ -89,5 +90,36 @@ class FollowedFileTest {
                         new EventId(1, 1, LogPosition.pack(2, index)), index, "FILL", "{\"instrument_id\":0}"))
                 .toList();
         return new HistoryBatch(events, BEGINNING.withEvent(new EventId(1, 1, LogPosition.pack(2, lastIndex))));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a0-0-3,BUSTED,b0-0-7\r\n", "{\"fill_id\":\"a0-0-3\",\"bust_id\":\"b0-0-7\"}\n"})
+    void restartContinuesAfterTheEventOfABustRow(String row, @TempDir Path outputDirectory) throws IOException {
+        Path file = outputDirectory.resolve(row.startsWith("{") ? "trades.jsonl" : "trades.csv");
+        EventToken start = EventToken.ofBeginning(1);
+        try (FollowedFile followed = FollowedFile.open(file, "trades", start, "")) {
+            followed.appendText(row);
+        }
+
+        try (FollowedFile followed = FollowedFile.open(file, "trades", start, "")) {
+            assertThat(followed.getToken().cursors().getFirst().getPosition(1)).isEqualTo(7);
+        }
+    }
+
+    @Test
+    void fileOfAnEarlierReleaseContinuesWithItsOwnColumns(@TempDir Path outputDirectory) throws IOException {
+        Path file = outputDirectory.resolve("earlier.csv");
+        EventToken start = EventToken.ofBeginning(1);
+        FollowedFile.open(file, "all", start, ExportFormat.CSV.formatHeader(CsvRowWriter.EARLIER_HISTORY_COLUMNS))
+                .close();
+        HistoryPage.Event event = new HistoryPage.Event(new EventId(0, 0, 1), 1, "FILL", "{\"limit_price\":1}");
+
+        try (FollowedFile followed = FollowedFile.open(file, "all", start)) {
+            followed.appendBatch(new HistoryBatch(List.of(event), start), new RowFormatter(List.of(), List.of()));
+        }
+
+        assertThat(Files.readAllLines(file))
+                .hasSize(2)
+                .allMatch(line -> line.split(",", -1).length == CsvRowWriter.EARLIER_HISTORY_COLUMNS.size());
     }
 }

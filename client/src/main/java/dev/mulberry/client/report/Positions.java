@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** Sums trades by party and instrument. Not thread-safe. */
@@ -32,6 +33,7 @@ public final class Positions {
         private BigDecimal boughtValue = BigDecimal.ZERO;
         private BigDecimal soldValue = BigDecimal.ZERO;
         private long unconfirmedTradeCount;
+        private long bustedTradeCount;
 
         private Position(Party owner, Instrument instrument) {
             this.owner = owner;
@@ -54,6 +56,11 @@ public final class Positions {
         /** Returns how many of the trades were only accepted. */
         public long getUnconfirmedTradeCount() {
             return unconfirmedTradeCount;
+        }
+
+        /** Returns how many trades were busted. No other sum includes them. */
+        public long getBustedTradeCount() {
+            return bustedTradeCount;
         }
 
         public BigInteger getBoughtQuantity() {
@@ -90,8 +97,14 @@ public final class Positions {
         this.grouping = grouping;
     }
 
-    /** Adds each side that the filter selects. */
+    /** Adds each side that the filter selects. Pass each trade once, as a complete or a live read does and a follower does not. */
     public void addTrade(Trade trade) {
+        if (trade.status() == TradeStatus.BUSTED) {
+            Stream.of(trade.buyer(), trade.seller())
+                    .filter(filter::selectsParty)
+                    .forEach(party -> getPosition(party, trade).bustedTradeCount++);
+            return;
+        }
         if (trade.status() != TradeStatus.CONFIRMED && trade.status() != TradeStatus.ACCEPTED) {
             throw new IllegalArgumentException("trade " + trade.fillId() + " has a status that needs a newer release");
         }
@@ -118,11 +131,15 @@ public final class Positions {
                 .toList();
     }
 
-    private Position countTrade(Party party, Trade trade) {
+    private Position getPosition(Party party, Trade trade) {
         Party owner = grouping == Grouping.FIRM && !party.firm().isEmpty() ? new Party(-1, "", party.firm()) : party;
-        Position position = positionsByOwner
+        return positionsByOwner
                 .computeIfAbsent(owner, key -> new Int2ObjectHashMap<>())
                 .computeIfAbsent(trade.instrument().id(), id -> new Position(owner, trade.instrument()));
+    }
+
+    private Position countTrade(Party party, Trade trade) {
+        Position position = getPosition(party, trade);
         position.tradeCount++;
         position.unconfirmedTradeCount += trade.status() == TradeStatus.ACCEPTED ? 1 : 0;
         return position;

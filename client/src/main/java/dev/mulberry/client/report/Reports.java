@@ -4,6 +4,7 @@ import dev.mulberry.client.history.EventToken;
 import dev.mulberry.client.history.HistorySource;
 import dev.mulberry.client.model.AccessLogPage;
 import dev.mulberry.client.model.Cursor;
+import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.HistoryDigest;
 import dev.mulberry.client.model.HistoryPage;
 import dev.mulberry.client.model.MulberryException;
@@ -78,7 +79,8 @@ public final class Reports {
                 pollDigest(shard, Math.max(1, timestamp), isExpired, digest);
                 return digest;
             });
-            return digests.thenApply(ends -> createStableReader(selection, EventToken.ofBeginning(shardCount), ends));
+            return digests.thenApply(ends ->
+                    createStableReader(selection, EventToken.ofBeginning(shardCount), ends, /* bustsAsRows= */ false));
         });
     }
 
@@ -107,13 +109,15 @@ public final class Reports {
                                     EventToken.ofBeginning(shardCount),
                                     new EventToken(cursors),
                                     0,
-                                    Protocol.listSites(unreachableSiteMask));
+                                    Protocol.listSites(unreachableSiteMask),
+                                    /* bustsAsRows= */ false);
                         }));
     }
 
     /**
      * Opens the selected trades that are stable now and follow {@code start}. To follow the trades, repeat it with each reader's
-     * end token, at any site: each trade is then delivered once, and those of an instrument in history order.
+     * end token, at any site: each trade is then delivered once, and those of an instrument in history order. A
+     * bust delivers its trade once more, as {@code BUSTED} and with the time of the bust.
      */
     public CompletableFuture<TradeReader> readStableTrades(TradeSelection selection, EventToken start) {
         if (start.cursors().size() != shardCount) {
@@ -121,7 +125,7 @@ public final class Reports {
                     "the token has " + start.cursors().size() + " shards, but this venue has " + shardCount);
         }
         return queryShards(selection.filter(), shard -> findStableEnd(shard, selection.maxTimestamp()))
-                .thenApply(ends -> createStableReader(selection, start, ends));
+                .thenApply(ends -> createStableReader(selection, start, ends, /* bustsAsRows= */ true));
     }
 
     /** Fails with {@code INVALID_ARGUMENT} or {@code NOT_PERMITTED} if a read with {@code filter} would, once it has a trade to examine. */
@@ -142,6 +146,11 @@ public final class Reports {
     /** Cancels a posting or order of {@code account}, which gets reports with the request id 0. Only an operator may. */
     public OperatorCancel cancelForAccount(String account, Instrument instrument, long targetRequestId) {
         return OperatorCancel.start(source, account, instrument, targetRequestId);
+    }
+
+    /** Annuls a trade, and tells both parties {@code reason}. It returns no quantity, and is safe to repeat at any site. Only an operator may. */
+    public OperatorBust bustFill(EventId fillId, String reason) {
+        return OperatorBust.start(source, fillId, reason);
     }
 
     /**
@@ -245,7 +254,8 @@ public final class Reports {
     }
 
     /** A site can be behind the one that issued {@code start}, so the end never precedes it. */
-    private TradeReader createStableReader(TradeSelection selection, EventToken start, List<HistoryDigest> ends) {
+    private TradeReader createStableReader(
+            TradeSelection selection, EventToken start, List<HistoryDigest> ends, boolean bustsAsRows) {
         List<Cursor> cursors = new ArrayList<>(start.cursors());
         for (HistoryDigest end : ends) {
             Cursor after = cursors.get(end.shard());
@@ -258,7 +268,8 @@ public final class Reports {
         }
         long completeThroughTimestamp =
                 ends.stream().mapToLong(HistoryDigest::throughTimestamp).min().orElseThrow();
-        return new TradeReader(source, selection, start, new EventToken(cursors), completeThroughTimestamp, List.of());
+        return new TradeReader(
+                source, selection, start, new EventToken(cursors), completeThroughTimestamp, List.of(), bustsAsRows);
     }
 
     private <T> CompletableFuture<List<T>> queryShards(

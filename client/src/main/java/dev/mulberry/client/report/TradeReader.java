@@ -29,6 +29,7 @@ public final class TradeReader {
     private final EventToken endToken;
     private final long completeThroughTimestamp;
     private final List<Integer> unreachableSites;
+    private final boolean bustsAsRows;
 
     /** The logs that have a trade at hand. No trade can be delivered while another log is in {@link #emptyLogs}. */
     private final PriorityQueue<LogReader> readyLogs = new PriorityQueue<>();
@@ -41,7 +42,9 @@ public final class TradeReader {
             EventToken startToken,
             EventToken endToken,
             long completeThroughTimestamp,
-            List<Integer> unreachableSites) {
+            List<Integer> unreachableSites,
+            boolean bustsAsRows) {
+        this.bustsAsRows = bustsAsRows;
         this.source = source;
         this.selection = selection;
         this.startToken = startToken;
@@ -82,7 +85,13 @@ public final class TradeReader {
         List<Cursor> cursors = new ArrayList<>(startToken.cursors());
         cursors.set(shard, endToken.cursors().get(shard));
         return new TradeReader(
-                source, selection, startToken, new EventToken(cursors), completeThroughTimestamp, unreachableSites);
+                source,
+                selection,
+                startToken,
+                new EventToken(cursors),
+                completeThroughTimestamp,
+                unreachableSites,
+                bustsAsRows);
     }
 
     /** Returns a future for the next trades, which are none only at the end of the range. */
@@ -136,8 +145,8 @@ public final class TradeReader {
 
         CompletableFuture<TradePage> requestPage() {
             if (nextPage == null) {
-                nextPage =
-                        source.sendQuery(ReportQueries.readTrades(range, selection.minTimestamp(), selection.filter()));
+                nextPage = source.sendQuery(
+                        ReportQueries.readTrades(range, selection.minTimestamp(), selection.filter(), bustsAsRows));
             }
             return nextPage;
         }

@@ -54,6 +54,12 @@ public final class ReportQueries {
     private ReportQueries() {}
 
     public static Query<TradePage> readTrades(LogRange range, long minTimestamp, ReportFilter filter) {
+        return readTrades(range, minTimestamp, filter, /* bustsAsRows= */ false);
+    }
+
+    /** With {@code bustsAsRows}, a bust is a further row instead of its fill's status. */
+    public static Query<TradePage> readTrades(
+            LogRange range, long minTimestamp, ReportFilter filter, boolean bustsAsRows) {
         return new ReportQuery<>(range.shard()) {
             @Override
             MessageEncoderFlyweight encodeMessage(long queryId, Cursor seen, FrameWriter writer) {
@@ -65,6 +71,7 @@ public final class ReportQueries {
                         .afterPosition(range.afterPosition())
                         .throughPosition(range.throughPosition())
                         .minTimestamp(minTimestamp)
+                        .bustsAsRows(Protocol.encodeBoolean(bustsAsRows))
                         .instrumentId(filter.getInstrumentId())
                         .account(filter.account())
                         .firm(filter.firm());
@@ -77,7 +84,7 @@ public final class ReportQueries {
                 List<Trade> trades = new ArrayList<>();
                 for (TradePageDecoder.TradesDecoder row : page.trades()) {
                     trades.add(new Trade(
-                            new EventId(range.shard(), range.origin(), row.position()),
+                            new EventId(range.shard(), row.fillOrigin(), row.position()),
                             row.timestamp(),
                             row.status(),
                             instrumentsById.computeIfAbsent(
@@ -89,7 +96,10 @@ public final class ReportQueries {
                             row.buyerRequestId(),
                             getParty(row.sellerAccountId()),
                             row.sellerRequestId(),
-                            row.priceType()));
+                            row.priceType(),
+                            row.bustPosition() == 0
+                                    ? null
+                                    : new EventId(range.shard(), row.bustOrigin(), row.bustPosition())));
                 }
                 LogRange remainder =
                         new LogRange(range.shard(), range.origin(), page.nextPosition(), range.throughPosition());

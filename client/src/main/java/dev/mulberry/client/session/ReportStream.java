@@ -1,21 +1,28 @@
 package dev.mulberry.client.session;
 
 import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.FillBust;
 import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.protocol.ConfirmationDecoder;
 import dev.mulberry.protocol.ExecutionReportDecoder;
+import dev.mulberry.protocol.FillBustedDecoder;
 import dev.mulberry.protocol.Frame;
 import dev.mulberry.protocol.LogClosedDecoder;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.StreamPositionsDecoder;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Turns the gateway's at-least-once reports and confirmations into exactly-once listener calls. */
 final class ReportStream {
     private final ExecutionReportDecoder report;
     private final ConfirmationDecoder confirmation;
     private final StreamPositionsDecoder positions = new StreamPositionsDecoder();
+
+    /** The bust that the listener has been told of, by fill id. */
+    private final Map<EventId, EventId> bustIdsByFill = new HashMap<>();
 
     private final Cursors cursors;
     private final PendingRequests requests;
@@ -63,6 +70,18 @@ final class ReportStream {
         }
     }
 
+    void onFillBusted(Frame frame) {
+        FillBust bust = FillBust.copyOf(frame.decode(new FillBustedDecoder()));
+        EventId id = bust.eventId();
+        if (!cursors.isDelivered(id.shard(), id.origin(), id.position())) {
+            cursors.completeEvent(id.shard(), id.origin(), id.position());
+            cursors.advanceSeen(id.shard(), id.origin(), id.position());
+            if (bustIdsByFill.putIfAbsent(bust.fillId(), id) == null) {
+                listener.onFillBusted(bust);
+            }
+        }
+    }
+
     void onConfirmation(Frame frame) {
         frame.decode(confirmation);
         confirmThrough(confirmation.shard(), confirmation.origin(), confirmation.position());
@@ -83,6 +102,11 @@ final class ReportStream {
         cursors.truncateLog(closed.shard(), closed.origin(), closed.lastPosition());
         confirmThrough(closed.shard(), closed.origin(), closed.lastPosition());
         EventId lastSurvivor = new EventId(closed.shard(), closed.origin(), closed.lastPosition());
+        bustIdsByFill
+                .values()
+                .removeIf(id -> id.shard() == closed.shard()
+                        && id.origin() == closed.origin()
+                        && id.position() > closed.lastPosition());
         listener.onHistoryLost(lastSurvivor);
         requests.onLogClosed(lastSurvivor);
     }

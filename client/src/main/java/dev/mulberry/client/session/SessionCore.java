@@ -9,11 +9,13 @@ import dev.mulberry.protocol.AccessLogPageDecoder;
 import dev.mulberry.protocol.AccountRoles;
 import dev.mulberry.protocol.BookDecoder;
 import dev.mulberry.protocol.BooleanType;
+import dev.mulberry.protocol.BustStatusDecoder;
 import dev.mulberry.protocol.CancelEndedDecoder;
 import dev.mulberry.protocol.ConfirmationDecoder;
 import dev.mulberry.protocol.DigestDecoder;
 import dev.mulberry.protocol.EarlierCopy;
 import dev.mulberry.protocol.ExecutionReportDecoder;
+import dev.mulberry.protocol.FillBustedDecoder;
 import dev.mulberry.protocol.Frame;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.HistoryPageDecoder;
@@ -460,6 +462,7 @@ public final class SessionCore {
         public void onFrame(Frame frame) {
             switch (frame.getTemplateId()) {
                 case ExecutionReportDecoder.TEMPLATE_ID -> reports.onReport(frame, Objects.requireNonNull(logon));
+                case FillBustedDecoder.TEMPLATE_ID -> reports.onFillBusted(frame);
                 case ConfirmationDecoder.TEMPLATE_ID -> reports.onConfirmation(frame);
                 case StreamPositionsDecoder.TEMPLATE_ID -> {
                     reports.onStreamPositions(frame);
@@ -490,6 +493,7 @@ public final class SessionCore {
                             nanoClock.getAsLong());
                 }
                 case AccessLogPageDecoder.TEMPLATE_ID,
+                        BustStatusDecoder.TEMPLATE_ID,
                         BookDecoder.TEMPLATE_ID,
                         DigestDecoder.TEMPLATE_ID,
                         LogPageDecoder.TEMPLATE_ID,

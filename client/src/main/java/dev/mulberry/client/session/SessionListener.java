@@ -1,6 +1,7 @@
 package dev.mulberry.client.session;
 
 import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.FillBust;
 import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.Report;
@@ -35,6 +36,13 @@ public interface SessionListener {
     default void onEncodedRepeatedAnswer(ExecutionReportDecoder report) {
         onRepeatedAnswer(Report.copyOf(report));
     }
+
+    /**
+     * Reports that an operator has annulled a fill, which may precede the session. Two sites can each bust one fill in a partition. A
+     * session reports that once, but one that resumes from a token may report it again, so book it by {@code fillId}. A drop copy gets
+     * the trader's side.
+     */
+    default void onFillBusted(FillBust bust) {}
 
     /** Reports that every fill received from this origin log, up to {@code position}, now survives the loss of a site. */
     default void onConfirmed(int shard, int origin, long position) {}

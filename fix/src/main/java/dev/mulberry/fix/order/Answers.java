@@ -8,7 +8,6 @@ import dev.mulberry.fix.message.OutboundMessage;
 import dev.mulberry.fix.message.RequestRefusal;
 import dev.mulberry.fix.message.Timestamps;
 import dev.mulberry.protocol.Prices;
-import dev.mulberry.protocol.Reason;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -140,12 +139,12 @@ final class Answers {
                 .set(TransactTime.FIELD, Timestamps.formatTimestamp(getEpochMillis(fill)));
     }
 
-    static OutboundMessage bustFill(Fill fill, @Nullable FixOrder order) {
+    static OutboundMessage bustFill(Fill fill, @Nullable FixOrder order, String text) {
         return describeFill(fill, order)
                 .set(ExecType.FIELD, ExecType.TRADE_CANCEL)
                 .set(ExecID.FIELD, formatExecId(fill) + "-BUST")
                 .set(ExecRefID.FIELD, formatExecId(fill))
-                .set(Text.FIELD, Reason.HISTORY_LOST);
+                .set(Text.FIELD, text);
     }
 
     /** A second execution report would be booked as a second trade, so a confirmation is a TradeCaptureReport. */

@@ -2,6 +2,7 @@ package dev.mulberry.fix.order;
 
 import dev.mulberry.client.model.Book;
 import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.FillBust;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.session.ResumeToken;
 import dev.mulberry.fix.store.SessionProperties;
@@ -18,6 +19,7 @@ public final class ReportCursor {
     private static final String RESUME_TOKEN = "resume_token";
     private static final String REPLAYED_SHARDS = "replayed_shards";
     private static final String REPORTED_PREFIX = "reported_";
+    private static final String BUSTED_PREFIX = "busted_";
     private static final String SEEN_PREFIX = "seen_";
 
     /** A gateway whose clock is more than 120 s off refuses every logon, for its SendingTime. */
@@ -91,6 +93,16 @@ public final class ReportCursor {
         properties.writeNumber(name, rank);
         advanceSeen(eventId.shard(), eventId.origin(), eventId.position());
         return true;
+    }
+
+    /** Returns false if a bust of the same fill has been recorded before, by this or by another site. */
+    boolean recordBust(FillBust bust) {
+        EventId eventId = bust.eventId();
+        advanceSeen(eventId.shard(), eventId.origin(), eventId.position());
+        String name = BUSTED_PREFIX + bust.fillId();
+        boolean isNew = properties.readText(name).isEmpty();
+        properties.writeText(name, eventId.toString());
+        return isNew;
     }
 
     /** Records that the client is sent {@code book}, so that no later connection sends it an older one. */

@@ -1,17 +1,21 @@
 package dev.mulberry.fix.order;
 
 import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.FillBust;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.fix.loop.PagedTask;
+import dev.mulberry.fix.message.OutboundFields;
 import dev.mulberry.fix.message.OutboundMessage;
 import dev.mulberry.fix.message.RequestRefusal;
 import dev.mulberry.fix.order.FixOrder.State;
 import dev.mulberry.fix.order.FixRequest.Kind;
+import dev.mulberry.protocol.AccountRoles;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -96,6 +100,31 @@ final class ReportTranslator {
         if (order != null) {
             cancelIfExhausted(order);
             pendingQuotes.onFill(order);
+        }
+    }
+
+    /** A bust returns no quantity, so the order keeps its state and its totals. A drop copy gets both sides. */
+    void onFillBusted(FillBust bust, Instrument instrument) {
+        boolean isDropCopy = AccountRoles.readsAllAccounts(venue.getLogon().role());
+        for (FillBust side : isDropCopy ? List.of(bust, bust.toCounterpartyView()) : List.of(bust)) {
+            FixOrder order = findOrder(side.instrumentId(), side.requestId()).orElse(null);
+            Fill fill = new Fill(
+                    side.fillId(),
+                    side.accountId(),
+                    order == null ? side.requestId() : order.id(),
+                    order == null ? "" : order.clOrdId(),
+                    instrument.symbol(),
+                    side.side(),
+                    side.price(),
+                    side.quantity(),
+                    side.fillTimestamp(),
+                    side.counterpartyAccountId(),
+                    /* counterpartyFirm= */ null,
+                    order == null ? null : order.booking());
+            orders.getUnconfirmedFills().removeFill(fill);
+            String text = "BUSTED: " + OutboundFields.replaceUnprintable(side.reason());
+            translateEvent(
+                    side.timestamp(), side.requestId(), () -> output.accept(Answers.bustFill(fill, order, text)));
         }
     }
 
@@ -295,7 +324,7 @@ final class ReportTranslator {
         Optional<FixOrder> corrected = orders.findOrder(fill.orderId())
                 .map(order -> order.canFill() ? order : order.withState(State.CANCELLED))
                 .map(order -> orders.saveOrder(order.withFill(fill.price(), -fill.quantity())));
-        output.accept(Answers.bustFill(fill, corrected.orElse(null)));
+        output.accept(Answers.bustFill(fill, corrected.orElse(null), Reason.HISTORY_LOST.name()));
     }
 
     private void restateOrder(FixOrder order, Report report) {
@@ -434,9 +463,13 @@ final class ReportTranslator {
 
     /** Another session of the account may use the same request id on another instrument. */
     private Optional<FixOrder> findOrder(Report report, long requestId) {
+        return findOrder(report.instrumentId(), requestId);
+    }
+
+    private Optional<FixOrder> findOrder(int instrumentId, long requestId) {
         return orders.findOrder(requestId)
                 .or(() -> orders.findRequest(requestId).flatMap(request -> orders.findOrder(request.orderId())))
-                .filter(order -> order.terms().instrument().id() == report.instrumentId());
+                .filter(order -> order.terms().instrument().id() == instrumentId);
     }
 
     /**

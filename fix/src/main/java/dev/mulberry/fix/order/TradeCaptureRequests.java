@@ -15,6 +15,7 @@ import dev.mulberry.fix.message.OutboundMessage;
 import dev.mulberry.fix.message.RequestRefusal;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Side;
+import dev.mulberry.protocol.TradeStatus;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.LocalDate;
@@ -201,7 +202,7 @@ public final class TradeCaptureRequests {
         }
 
         private void reportSide(Trade trade, Side side, Party party, long requestId, Party counterparty) {
-            if (filter.join().selectsParty(party)) {
+            if (trade.status() != TradeStatus.BUSTED && filter.join().selectsParty(party)) {
                 reportCount++;
                 Fill fill = new Fill(
                         trade.fillId(),

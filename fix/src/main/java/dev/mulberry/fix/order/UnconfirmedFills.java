@@ -55,6 +55,11 @@ final class UnconfirmedFills {
         writeRow(new Row(fill, /* removed= */ false));
     }
 
+    /** Removes {@code fill} if it is there, so that it is neither confirmed nor reported as lost. */
+    void removeFill(Fill fill) {
+        writeRow(new Row(fill, /* removed= */ true));
+    }
+
     /** Returns a task that removes the fills of one origin log up to {@code last}. No fill may be added while it runs. */
     PagedTask removeFillsThrough(EventId last, Consumer<Fill> visitor) {
         return () -> removePage(last, visitor);

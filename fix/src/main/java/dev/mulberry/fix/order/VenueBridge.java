@@ -4,6 +4,7 @@ import dev.mulberry.client.InstrumentDirectory;
 import dev.mulberry.client.MulberryClient;
 import dev.mulberry.client.Session;
 import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.FillBust;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Request;
@@ -144,6 +145,20 @@ public final class VenueBridge implements SessionListener {
                 removeCompletedEvent(queuedEventIds);
             });
         }
+    }
+
+    @Override
+    public void onFillBusted(FillBust bust) {
+        queuedEventIds.add(bust.eventId());
+        steps.addStep(() -> venueSession.thenCompose(session -> session.findInstrument(bust.instrumentId())), () -> {
+            Instrument instrument = directory.findById(bust.instrumentId());
+            if (instrument == null) {
+                logoutAction.accept(UNAVAILABLE_TEXT);
+            } else if (getCursor().recordBust(bust)) {
+                getReports().onFillBusted(bust, instrument);
+            }
+            removeCompletedEvent(queuedEventIds);
+        });
     }
 
     @Override

@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 
-/** One FIX session's named values, all in memory. There are a few, and one for each origin log. */
+/** One FIX session's named values, all in memory. There are a few, and one for each origin log and each busted fill. */
 public final class SessionProperties {
     private final Store store;
     private final String session;

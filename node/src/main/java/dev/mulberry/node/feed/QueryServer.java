@@ -11,6 +11,7 @@ import dev.mulberry.node.shard.Shard;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.BookEncoder;
 import dev.mulberry.protocol.BookQueryDecoder;
+import dev.mulberry.protocol.BustFillDecoder;
 import dev.mulberry.protocol.DigestQueryDecoder;
 import dev.mulberry.protocol.Frame;
 import dev.mulberry.protocol.FrameReader;
@@ -126,6 +127,9 @@ final class QueryServer {
                         step,
                         countPageRows(),
                         new HistoryPageRead(history, step, frame.decode(new HistoryQueryDecoder()))::start);
+            case BustFillDecoder.TEMPLATE_ID ->
+                queueRead(
+                        step, ROWS_PER_LOOKUP, new BustRead(history, step, frame.decode(new BustFillDecoder()))::start);
             case RequestHistoryQueryDecoder.TEMPLATE_ID ->
                 queueRead(
                         step,

@@ -23,9 +23,12 @@ import static dev.mulberry.protocol.ExecutionReportEncoder.timestampEncodingOffs
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.event.Trailer;
 import dev.mulberry.node.reference.Firms;
 import dev.mulberry.protocol.CancelEndedEncoder;
+import dev.mulberry.protocol.ClientReference;
 import dev.mulberry.protocol.ExecutionReportEncoder;
+import dev.mulberry.protocol.FillBustedEncoder;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
@@ -97,6 +100,30 @@ public final class ReportWriter {
                     .requestId(event.getRequestId())
                     .instrumentId(event.getInstrumentId()));
         }
+    }
+
+    /** Appends {@code FillBusted} for {@code bust}, which has {@code accountId} on one side. A drop copy gets the trader's side. */
+    public void writeBust(FrameWriter output, int accountId, int origin, long position, Event bust) {
+        boolean isMaker = accountId != ALL_ACCOUNTS && accountId != bust.getAccountId();
+        long postingRequestId = bust.get(EventField.POSTING_REQUEST_ID);
+        output.endFrame(output.beginFrame(new FillBustedEncoder())
+                .shard(shardId)
+                .origin((short) origin)
+                .position(position)
+                .timestamp(bust.getTimestamp())
+                .fillOrigin((short) bust.getInt(EventField.SITE))
+                .fillPosition(bust.get(EventField.FILL_POSITION))
+                .fillTimestamp(bust.get(EventField.FILL_TIMESTAMP))
+                .maker(Protocol.encodeBoolean(isMaker))
+                .side(isMaker == (bust.getSide() == Side.BUY) ? Side.SELL : Side.BUY)
+                .accountId(isMaker ? bust.getPostingAccountId() : bust.getAccountId())
+                .instrumentId(bust.getInstrumentId())
+                .requestId(isMaker ? postingRequestId : bust.getRequestId())
+                .price(bust.get(EventField.PRICE))
+                .quantity(bust.get(EventField.QUANTITY))
+                .counterpartyAccountId(isMaker ? bust.getAccountId() : bust.getPostingAccountId())
+                .counterpartyRequestId(isMaker ? bust.getRequestId() : postingRequestId)
+                .reason(ClientReference.sanitizeText(Trailer.decode(bust).note())));
     }
 
     /** Appends the acceptance of a cancel that is committed but has no event yet. */

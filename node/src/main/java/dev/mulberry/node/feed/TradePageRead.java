@@ -1,12 +1,15 @@
 package dev.mulberry.node.feed;
 
 import dev.mulberry.clock.HybridTimestamp;
+import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventCodec;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.ledger.Busts;
 import dev.mulberry.node.reference.Account;
 import dev.mulberry.node.shard.Shard;
+import dev.mulberry.protocol.BooleanType;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.MessageBounds;
@@ -21,7 +24,9 @@ import dev.mulberry.storage.history.HistoryPage;
 import dev.mulberry.storage.history.HistoryQuery;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.agrona.collections.IntHashSet;
 
 /** Reads one page of the trades in a range of one origin log. The loop only starts the read; a background task encodes the page. */
@@ -32,18 +37,27 @@ final class TradePageRead {
     /** The shard's state when the read ended. */
     private record ShardView(Cursor end, long timestamp, short unreachableSiteMask, long confirmedIndex) {}
 
+    /** @param event a FILL, or a FILL_BUSTED that is a row of its own */
     private record Fill(long position, Event event) {}
+
+    /** The event of a row's first bust. */
+    private record BustId(int origin, long position) {}
 
     private final MergedHistory history;
     private final QueryStep step;
     private final TradeQueryDecoder query;
     private final int origin;
+    private final boolean bustsAsRows;
+
+    /** By the position of a row of the page. The loop fills it before the background task reads it. */
+    private final Map<Long, BustId> bustsByPosition = new HashMap<>();
 
     /** @param query must stay valid until the step is answered */
     TradePageRead(MergedHistory history, QueryStep step, TradeQueryDecoder query) {
         this.history = history;
         this.step = step;
         this.query = query;
+        bustsAsRows = query.bustsAsRows() == BooleanType.TRUE;
         origin = MessageBounds.checkField("origin", query.origin(), 0, history.getOriginCount() - 1);
     }
 
@@ -120,8 +134,9 @@ final class TradePageRead {
                         .toArray();
     }
 
-    private static boolean isSelectedFill(ReportScope scope, HistoryEvent event) {
-        return EventCodec.readType(event.getBuffer(), event.getOffset()) == EventType.FILL
+    private boolean isSelectedFill(ReportScope scope, HistoryEvent event) {
+        EventType type = EventCodec.readType(event.getBuffer(), event.getOffset());
+        return (type == EventType.FILL || (type == EventType.FILL_BUSTED && bustsAsRows))
                 && (scope.matchesFirm(event.getFirstAccount()) || scope.matchesFirm(event.getSecondAccount()));
     }
 
@@ -130,12 +145,17 @@ final class TradePageRead {
         long[] positions = new long[page.getEventCount()];
         Arrays.setAll(
                 positions, row -> history.getPosition(origin, page.getEvent(row).getIndex()));
+        for (int row = 0; row < positions.length; row++) {
+            findBust(page.getEvent(row), positions[row]);
+        }
         step.shard()
                 .getLoopContext()
                 .getBackgroundExecutor()
                 .<Runnable>submitRead(
                         () -> {
                             List<Fill> fills = decodeFills(page, positions);
+                            fills.removeIf(fill -> fill.event().getType() == EventType.FILL_BUSTED
+                                    && !bustsByPosition.containsKey(fill.position()));
                             if (!fills.stream().allMatch(fill -> isDefined(scope, fill.event()))) {
                                 return () -> ReportScope.rejectForReferenceData(step, query.queryId());
                             }
@@ -143,6 +163,24 @@ final class TradePageRead {
                             return () -> step.sendLast(frames);
                         },
                         Runnable::run);
+    }
+
+    /** Records the bust of a fill or, for a follower, whether a bust is the first of its fill. */
+    private void findBust(HistoryEvent row, long position) {
+        ShardEngine engine = step.shard().getEngine();
+        if (!bustsAsRows) {
+            Busts.Bust bust = engine.findBust(origin, position);
+            if (bust != null) {
+                bustsByPosition.put(
+                        position, new BustId(bust.origin(), history.getPosition(bust.origin(), bust.index())));
+            }
+        } else if (EventCodec.readType(row.getBuffer(), row.getOffset()) == EventType.FILL_BUSTED) {
+            Event bust = history.copyEvent(origin, row).decodeInto(new Event());
+            if (new Busts.Bust(origin, row.getIndex())
+                    .equals(engine.findBust(bust.getInt(EventField.SITE), bust.get(EventField.FILL_POSITION)))) {
+                bustsByPosition.put(position, new BustId(origin, position));
+            }
+        }
     }
 
     private ShardView captureView() {
@@ -211,11 +249,15 @@ final class TradePageRead {
         return frames;
     }
 
-    private static void encodeTrade(TradePageEncoder.TradesEncoder row, ReportScope scope, ShardView view, Fill fill) {
+    private void encodeTrade(TradePageEncoder.TradesEncoder row, ReportScope scope, ShardView view, Fill fill) {
         Event event = fill.event();
         boolean takerBuys = event.getSide() == Side.BUY;
         long postingRequestId = event.get(EventField.POSTING_REQUEST_ID);
-        row.position(fill.position())
+        boolean isBustRow = event.getType() == EventType.FILL_BUSTED;
+        row.position(isBustRow ? event.get(EventField.FILL_POSITION) : fill.position())
+                .fillOrigin((short) (isBustRow ? event.getInt(EventField.SITE) : origin))
+                .bustOrigin((short) 0)
+                .bustPosition(LogPosition.START)
                 .timestamp(event.getTimestamp())
                 .status(
                         LogPosition.getIndex(fill.position()) <= view.confirmedIndex()
@@ -231,5 +273,9 @@ final class TradePageRead {
                 .buyerRequestId(takerBuys ? event.getRequestId() : postingRequestId)
                 .sellerAccountId(takerBuys ? event.getPostingAccountId() : event.getAccountId())
                 .sellerRequestId(takerBuys ? postingRequestId : event.getRequestId());
+        BustId bust = bustsByPosition.get(fill.position());
+        if (bust != null) {
+            row.status(TradeStatus.BUSTED).bustOrigin((short) bust.origin()).bustPosition(bust.position());
+        }
     }
 }

@@ -16,6 +16,7 @@ import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.AccessLogQueryDecoder;
 import dev.mulberry.protocol.AmendDecoder;
 import dev.mulberry.protocol.BookQueryDecoder;
+import dev.mulberry.protocol.BustFillDecoder;
 import dev.mulberry.protocol.CancelDecoder;
 import dev.mulberry.protocol.DigestQueryDecoder;
 import dev.mulberry.protocol.Frame;
@@ -275,6 +276,7 @@ public final class GatewayLoop implements ClientAcceptor {
                 case OpenRequestQueryDecoder.TEMPLATE_ID -> queries.onOpenRequestQuery(session, frame);
                 case OperatorCancelDecoder.TEMPLATE_ID -> queries.onOperatorCancel(session, frame);
                 case RequestHistoryQueryDecoder.TEMPLATE_ID -> queries.onRequestHistoryQuery(session, frame);
+                case BustFillDecoder.TEMPLATE_ID -> queries.onBustFill(session, frame);
                 case AccessLogQueryDecoder.TEMPLATE_ID -> access.onAccessLogQuery(session, frame);
                 case OperatorRequestDecoder.TEMPLATE_ID -> operatorRequests.onChunk(frame);
                 default -> {

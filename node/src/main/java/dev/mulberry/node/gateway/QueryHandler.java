@@ -8,6 +8,9 @@ import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.BookQueryDecoder;
+import dev.mulberry.protocol.BustFillDecoder;
+import dev.mulberry.protocol.BustFillEncoder;
+import dev.mulberry.protocol.ClientReference;
 import dev.mulberry.protocol.DigestQueryDecoder;
 import dev.mulberry.protocol.Frame;
 import dev.mulberry.protocol.FrameWriter;
@@ -208,6 +211,28 @@ final class QueryHandler {
                 .routeByInstrument(cancel.instrumentId(), rejection);
     }
 
+    /** It travels as a query, like an operator's cancel. */
+    void onBustFill(Session session, Frame frame) {
+        BustFillDecoder bust = frame.decode(new BustFillDecoder());
+        int siteCount = context.getNode().getTopology().getSiteCount();
+        String reason = ClientReference.sanitizeText(bust.reason());
+        Rejection rejection = session.getAccount().role() == AccountRole.OPERATOR
+                ? selectFirst(
+                        checkArgument("fillOrigin", bust.fillOrigin(), 0, siteCount - 1L),
+                        checkArgument("fillPosition", bust.fillPosition(), 1, Long.MAX_VALUE))
+                : new Rejection(Reason.NOT_PERMITTED, "only an operator can bust a trade");
+        if (reason.isBlank()) {
+            rejection = selectFirst(rejection, new Rejection(Reason.INVALID_ARGUMENT, "reason must not be blank"));
+        }
+        FrameWriter copy = new FrameWriter();
+        copy.endFrame(copy.beginFrame(new BustFillEncoder())
+                .queryId(bust.queryId())
+                .fillOrigin(bust.fillOrigin())
+                .fillPosition(bust.fillPosition())
+                .reason(reason));
+        new Call(session, bust, bust.queryId(), Cursor.of(bust::cursor)).routeCopy(bust.shard(), copy, rejection);
+    }
+
     void onLogQuery(Session session, Frame frame) {
         LogQueryDecoder query = frame.decode(new LogQueryDecoder());
         int siteCount = context.getNode().getTopology().getSiteCount();
@@ -385,13 +410,17 @@ final class QueryHandler {
         }
 
         void routeToShard(int shardId, @Nullable Rejection argumentRejection) {
+            routeCopy(shardId, copyFrame(query), argumentRejection);
+        }
+
+        void routeCopy(int shardId, FrameWriter copy, @Nullable Rejection argumentRejection) {
             if (validateArguments(
                     selectFirst(argumentRejection, checkArgument("shard", shardId, 0, channels.size() - 1L)))) {
                 channels.get(shardId).getProgress().sendPassedCutoffs(session, cursor);
                 context.spendRows(ROWS_PER_SHARD_QUERY);
-                FrameWriter copy = copyFrame(query);
-                // The leader logs which operator gave a cancel.
-                int accountId = session.readsAllAccounts() && !(query instanceof OperatorCancelDecoder)
+                // The leader logs which operator gave a cancel or a bust.
+                int accountId = session.readsAllAccounts()
+                                && !(query instanceof OperatorCancelDecoder || query instanceof BustFillDecoder)
                         ? ReportWriter.ALL_ACCOUNTS
                         : session.getAccount().id();
                 queries.submitQuery(session, queryId, new PendingQuery(shardId, copy, accountId, cursor));

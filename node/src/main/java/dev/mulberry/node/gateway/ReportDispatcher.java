@@ -169,6 +169,9 @@ final class ReportDispatcher {
                 event,
                 context.getNode().getReferenceData().getFirms());
         ReportWriter.writeCancelEnded(output, session.getReportAccountId(), event);
+        if (event.getType() == EventType.FILL_BUSTED) {
+            reportWriter.writeBust(output, session.getReportAccountId(), origin, position, event);
+        }
         if (fill && origin == site) {
             confirmations.addLocalFill(session, position);
         }

@@ -142,7 +142,7 @@ public final class ReportChecker {
                     "%s is repeated or out of order",
                     trade);
             require(
-                    completeThroughTimestamp == 0 || trade.status() == TradeStatus.CONFIRMED,
+                    completeThroughTimestamp == 0 || trade.status() != TradeStatus.ACCEPTED,
                     "a complete read has the unconfirmed %s",
                     trade);
         }
@@ -226,14 +226,15 @@ public final class ReportChecker {
                 buyer.requestId(),
                 describeParty(seller.accountId()),
                 seller.requestId(),
-                trade.priceType());
+                trade.priceType(),
+                trade.bustId());
         require(
                 trade.equals(expected) && trade.instrument().id() == event.getInstrumentId(),
                 "%s differs from %s",
                 trade,
                 fill);
         require(
-                trade.status() == TradeStatus.ACCEPTED || siteCount == 1 || logs.isImported(fill.id()),
+                trade.status() != TradeStatus.CONFIRMED || siteCount == 1 || logs.isImported(fill.id()),
                 "no second site has %s",
                 trade);
     }

@@ -5,6 +5,7 @@ import static dev.mulberry.simulator.runtime.Violation.require;
 import dev.mulberry.client.model.Amend;
 import dev.mulberry.client.model.Cursor;
 import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.FillBust;
 import dev.mulberry.client.model.HistoryPage;
 import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.model.MassCancel;
@@ -30,6 +31,7 @@ import dev.mulberry.simulator.runtime.Violation;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -71,6 +73,7 @@ public final class SessionChecker implements SessionListener {
     private final List<CollisionChecker> collisionCheckers = new ArrayList<>();
     private final Set<Request> repeatedMassCancels = new HashSet<>();
     private final Set<EventId> reportedIds = new HashSet<>();
+    private final Map<EventId, EventId> bustIdsByFill = new HashMap<>();
 
     private final long[][] confirmedPositions = createPositionTable();
     private final Checkers checkers;
@@ -248,6 +251,20 @@ public final class SessionChecker implements SessionListener {
     }
 
     @Override
+    public void onFillBusted(FillBust bust) {
+        recorder.recordOccurrence("client.busts", bust);
+        BustChecker.checkNotice(logs, accountId, bust);
+        EventId earlierId = bustIdsByFill.put(bust.fillId(), bust.eventId());
+        CommittedEvent earlier = earlierId == null ? null : logs.findEvent(earlierId);
+        require(
+                earlier == null || hasMissedReports || logs.isFromLostSite(earlier),
+                "account %d was told twice of %s",
+                accountId,
+                bust);
+        recordSeen(bust.eventId());
+    }
+
+    @Override
     public void onRepeatedAnswer(Report report) {
         recorder.recordOccurrence("client.repeated_answers", report);
         require(
@@ -361,6 +378,11 @@ public final class SessionChecker implements SessionListener {
         }
         for (CommittedEvent committed : logs.getAccountEvents(accountId)) {
             Event event = committed.event();
+            if (event.getType() == EventType.FILL_BUSTED
+                    && logs.mustSurvive(committed)
+                    && !bustIdsByFill.containsKey(BustChecker.getFillId(committed))) {
+                return Optional.of("no notice to account " + accountId + " of " + committed);
+            }
             if (REPORTED_TYPES.contains(event.getType()) && logs.mustSurvive(committed)) {
                 if (!reportedIds.contains(committed.id())) {
                     return Optional.of("no report to account " + accountId + " of " + committed);

@@ -4,12 +4,14 @@ import static dev.mulberry.simulator.runtime.Violation.require;
 
 import dev.mulberry.client.history.EventToken;
 import dev.mulberry.client.history.HistorySource;
+import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.OpenRequest;
 import dev.mulberry.client.model.Party;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.ReportFilter;
 import dev.mulberry.client.model.Trade;
+import dev.mulberry.client.report.OperatorBust;
 import dev.mulberry.client.report.OperatorCancel;
 import dev.mulberry.client.report.Reports;
 import dev.mulberry.client.report.TradeReader;
@@ -24,6 +26,7 @@ import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.AccountRoles;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.simulator.check.BustChecker;
 import dev.mulberry.simulator.check.CommittedLogs;
 import dev.mulberry.simulator.check.RecordReadChecker;
 import dev.mulberry.simulator.check.ReportChecker;
@@ -52,6 +55,7 @@ public final class ReportWorkload {
     private final ReferenceData referenceData;
     private final Account reader;
     private final ReportChecker checker;
+    private final BustChecker bustChecker;
     private final RecordReadChecker recordChecker;
     private final Supplier<String> siteChooser;
     private final int site;
@@ -78,6 +82,7 @@ public final class ReportWorkload {
         checker = new ReportChecker(
                 logs, reader, referenceData.getAccounts(), cluster.getSettings().getSiteCount());
         recordChecker = new RecordReadChecker(logs, reader);
+        bustChecker = new BustChecker(logs, reader, cluster.getSettings().getSiteCount());
         site = NodeId.parseSiteName(siteChooser.get());
         SessionOptions options = SessionOptions.of(reader.name(), Cluster.SECRET);
         reports = createReports(new SessionDriver(
@@ -103,11 +108,12 @@ public final class ReportWorkload {
     /** Ends the random reads, and describes a trade that the follower lacks, unless retention overtook it. */
     public Optional<String> findUnfollowedTrade() {
         isRunning = false;
-        return checker.findUnfollowedTrade().filter(_ -> !followExpired);
+        return checker.findUnfollowedTrade().or(bustChecker::findUnfollowedBust).filter(_ -> !followExpired);
     }
 
     public void checkFinalLogs() {
         checker.checkFinalLogs();
+        bustChecker.checkFinalLogs();
     }
 
     private void scheduleRead() {
@@ -161,6 +167,7 @@ public final class ReportWorkload {
                 random.nextBoolean()
                         ? Long.MAX_VALUE
                         : minTimestamp + TimeUnit.MILLISECONDS.toNanos(random.nextInt(3000)));
+        Consumer<List<Trade>> bustCheck = bustChecker.beginRead(site);
         boolean isLive = random.nextBoolean();
         awaitResult(
                 isLive ? reports.readLiveTrades(selection) : reports.readCompleteTrades(selection, STABILITY_TIMEOUT),
@@ -174,12 +181,37 @@ public final class ReportWorkload {
                                         selection,
                                         trades.size());
                         checker.checkTrades(selection, trades, tradeReader.getCompleteThroughTimestamp());
+                        bustCheck.accept(trades);
                         if (!trades.isEmpty()) {
-                            readOrderRecord(trades.get(random.nextInt(trades.size())));
+                            Trade trade = trades.get(random.nextInt(trades.size()));
+                            readOrderRecord(trade);
+                            if (isTrading.getAsBoolean() && reader.role() == AccountRole.OPERATOR) {
+                                bustAtTwoSites(trade.fillId());
+                            }
                         }
                         scheduleRead();
                     });
                 });
+    }
+
+    /** The second copy goes to any site at the same time, so both can be logged. */
+    private void bustAtTwoSites(EventId fillId) {
+        int otherSite = NodeId.parseSiteName(siteChooser.get());
+        SessionDriver driver = new SessionDriver(cluster, otherSite, reader.name(), SessionListener.NONE);
+        cluster.getScheduler().schedule(Duration.ofSeconds(1), driver::close);
+        bustFill(reports, site, fillId);
+        bustFill(createReports(driver), otherSite, fillId);
+    }
+
+    private void bustFill(Reports session, int sessionSite, EventId fillId) {
+        String reason = "error at site " + sessionSite;
+        bustChecker.recordRequest(fillId, reason);
+        OperatorBust bust = session.bustFill(fillId, reason);
+        awaitResult(bust.getAcceptance(), _ -> {}, status -> bustChecker.recordAnswer(status, sessionSite));
+        awaitResult(bust.getConfirmation(), _ -> {}, status -> {
+            cluster.getRecorder().recordOccurrence("reports.busts", status);
+            bustChecker.recordAnswer(status, sessionSite);
+        });
     }
 
     /** Reads what {@code explain} does, for a side of {@code trade} whose account the reader may see. */
@@ -226,8 +258,13 @@ public final class ReportWorkload {
                 tradeReader -> readBatches(
                         tradeReader,
                         trade -> {
-                            checker.recordFollowedTrade(trade);
-                            followToken = followToken.withEvent(trade.fillId());
+                            if (trade.bustId() == null) {
+                                checker.recordFollowedTrade(trade);
+                            } else {
+                                bustChecker.recordFollowedBust(trade);
+                            }
+                            followToken =
+                                    followToken.withEvent(Objects.requireNonNullElse(trade.bustId(), trade.fillId()));
                         },
                         nextRound,
                         () -> {
