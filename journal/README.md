@@ -71,6 +71,7 @@ describes its own time. The [manual](../README.md#documentation) describes today
 | [When is an export complete?](decisions/export-completeness.md) | A marker event moves an idle frontier on demand | Yes |
 | [How is history followed?](decisions/event-subscription.md) | The client reads stable pages | Yes |
 | [How does matching skip a blocked counterparty?](decisions/counterparty-permissions.md) | A bit per pair in each shard; an order plans by posting where sums would include a blocked one | Yes |
+| [Where is a dealer's traded value counted?](decisions/quote-protection.md) | In each shard for a hard bound, and on every node for the whole account | Yes |
 | [How are trades and open orders reported?](decisions/trade-reports.md) | The client merges pages of each origin log; a firm never changes | Yes |
 | [Where are an order's terms, and refusals, recorded?](decisions/order-record.md) | In a trailer of the first event that no replica decodes; in bounded files of each node | Yes |
 | [What does a bust change, and who logs it?](decisions/trade-busts.md) | No balance; any site that has the fill | Yes |

@@ -40,4 +40,6 @@ Dealers now write to that log, and share the control loop with halts. So they ha
 
 - **The existing limit of a search is enough.** A walk that reaches its limit means "continue later", because until now it had always filled or removed something. Behind 5,120 blocked postings
   an order would have repeated that walk without end. It now expires.
+- **No fill commits after a block's answer.** The checker assumed so, and one seed failed: the whole site lost power, the block was answered while a shard still had no leader, and its next
+  leader then committed a fill that was stamped a second before the block was sent. That fill precedes the block in the log. A fill that no serving leader applies first is now judged by its stamp.
 - **Earlier claims matter to every order.** An order yields to what older claims take. If that is a posting that it may not trade, it must not.

@@ -192,6 +192,13 @@ class CounterpartyPermission:
 
 
 @dataclass(frozen=True, slots=True)
+class QuoteProtection:
+    account: str
+    max_value: int
+    interval_ms: int
+
+
+@dataclass(frozen=True, slots=True)
 class Level:
     """The postings at one price. local_quantity trades at this site at once, and venue_quantity is at all sites."""
 

@@ -27,6 +27,7 @@ from .model import (
     Outcome,
     Post,
     Price,
+    QuoteProtection,
     Request,
     Resolution,
     Side,
@@ -193,6 +194,18 @@ class Session:
     def list_counterparties(self) -> list[CounterpartyPermission]:
         """Returns the permissions of this dealer's firm or, for an operator or viewer, of all."""
         return [_codec.decode_record(CounterpartyPermission, row) for row in self._call("list_counterparties", {})]
+
+    def set_quote_protection(self, max_value: int, interval: float) -> ControlChange:
+        """Has all postings of this dealer withdrawn when they trade max_value within interval seconds. 0 removes it.
+
+        A stream of fills then has a "QUOTE_PROTECTION_TRIGGERED" among its other_reports.
+        """
+        members = {"max_value": max_value, "interval_ms": _to_millis(interval)}
+        return _codec.decode_record(ControlChange, self._call("set_quote_protection", members))
+
+    def list_quote_protections(self) -> list[QuoteProtection]:
+        """Returns this dealer's quote protection, if any, or for an operator or viewer all."""
+        return [_codec.decode_record(QuoteProtection, row) for row in self._call("list_quote_protections", {})]
 
     def list_instruments(self) -> list[Instrument]:
         return [_codec.decode_record(Instrument, instrument) for instrument in self._call("list_instruments", {})]

@@ -81,6 +81,17 @@ class SessionTest(unittest.TestCase):
             self.dealer.unblock_counterparty("Fund")
         self.assertEqual([fill.counterparty_firm for fill in self.trader.buy(self.bond, 100, 5).fills], ["Bank"])
 
+    def test_quote_protection_is_reported_in_the_stream_of_fills(self) -> None:
+        with mulberry.connect("protected", site="b") as dealer, dealer.stream_fills() as stream:
+            dealer.set_quote_protection(990, 60)
+            self.assertEqual(dealer.list_quote_protections(), [mulberry.QuoteProtection("protected", 990, 60_000)])
+            dealer.post(self.bond, Side.SELL, 99, 900)
+            self.trader.buy(self.bond, 99, 10)
+
+            report = next(report for batch in stream for report in batch.other_reports)
+        self.assertEqual((report.type, report.instrument), ("QUOTE_PROTECTION_TRIGGERED", ""))
+        self.assertEqual(self.trader.buy(self.bond, 99, 10).reason, "SOLD_OUT")
+
     def test_a_mass_cancel_ends_a_resting_order(self) -> None:
         with self.trader.stream_fills(all_reports=True) as stream:
             resting = self.trader.sell(self.bond, 101, 5, TimeInForce.DAY)

@@ -147,6 +147,21 @@
     <data name="exceptionFirmIds" id="4" type="eventBytes" description="A bit for each firm id, the lowest first"/>
   </sbe:message>
 
+  <!-- Sets the value that a dealer's postings may trade within an interval; 0 ends its quote protection. -->
+  <sbe:message name="QuoteProtectionCommand" id="92" sinceVersion="6">
+    <field name="controlVersion" id="1" type="int64"/>
+    <field name="maxValue" id="2" type="int64"/>
+    <field name="accountId" id="3" type="int32"/>
+    <field name="intervalMillis" id="4" type="int32"/>
+  </sbe:message>
+
+  <!-- Withdraws a dealer's postings, unless the shard has applied this trigger of its site or a later one. -->
+  <sbe:message name="ProtectionTriggerCommand" id="93" sinceVersion="6">
+    <field name="accountId" id="1" type="int32"/>
+    <field name="triggerCount" id="2" type="int32"/>
+    <field name="reported" id="3" type="flag" description="1 in the one shard that tells the dealer"/>
+  </sbe:message>
+
   <!-- States how many closes the operator has ordered, and how many of them cancel all postings. Needs rules version 4. -->
   <sbe:message name="CloseCommand" id="25" sinceVersion="4">
     <field name="closeCount" id="1" type="int32"/>

@@ -167,6 +167,13 @@
     <data name="allowedFirmIds" id="6" type="varBytes"/>
   </sbe:message>
 
+  <sbe:message name="SetQuoteProtection" id="51" sinceVersion="4">
+    <field name="maxValue" id="1" type="int64" description="0 removes the protection"/>
+    <field name="previousRevision" id="2" type="int64" description="That of the setting that the author had"/>
+    <field name="accountId" id="3" type="int32"/>
+    <field name="intervalMillis" id="4" type="int32"/>
+  </sbe:message>
+
   <!-- Exchange. A (count, digest) pair identifies the set of changes in a prefix of a log, in any order. -->
 
   <sbe:message name="ChangeLogHead" id="20" description="From a control group's leader to every node of the cluster">
@@ -213,6 +220,14 @@
     <field name="expiryNanos" id="2" type="int64" description="sentNanos plus what remains of the sender's lease"/>
     <field name="count" id="3" type="int32"/>
     <field name="digest" id="4" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="ProtectedValues" id="52" sinceVersion="4" description="To the other nodes of a site: what the sender's shards have filled or imported">
+    <group name="accounts" id="1">
+      <field name="accountId" id="2" type="int32"/>
+      <field name="triggerCount" id="3" type="int32" description="The site's last trigger that the sender knows"/>
+      <field name="value" id="4" type="int64" description="Traded since that trigger and since the last message"/>
+    </group>
   </sbe:message>
 
   <!-- Operator commands. -->

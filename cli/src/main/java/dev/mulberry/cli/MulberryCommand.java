@@ -58,6 +58,7 @@ import picocli.CommandLine.ScopeType;
             AccountsCommand.class,
             CounterpartiesCommand.class,
             FirmsCommand.class,
+            QuoteProtectionCommand.class,
             ChangesCommand.class,
             VenueCommands.HaltCommand.class,
             VenueCommands.CloseCommand.class,

@@ -106,6 +106,28 @@ class DealerControlsTest {
         assertThat(buy("fund", "BLOCKED", "c")).contains("FILL");
     }
 
+    @Test
+    void quoteProtectionWithdrawsADealersPostings() {
+        commands.assertFails(
+                "quote-protection set --max-value 1500 --interval 10ms --account cautious", "must be 100 to");
+        commands.assertFails(
+                "quote-protection set --max-value -1 --interval 1s --account cautious", "max_value must be");
+        commands.runSuccessfully("quote-protection set --max-value 1500 --interval 1h --account cautious --site b");
+        assertThat(commands.runSuccessfully("quote-protection list --account auditor --json"))
+                .isEqualTo("{\"account\":\"cautious\",\"max_value\":1500,\"interval_ms\":3600000}\n");
+        assertThat(commands.runSuccessfully("quote-protection list --account bank --json"))
+                .isEmpty();
+        commands.runSuccessfully("post PROTECTED --account cautious --side sell --price 100 --quantity 900");
+
+        assertThat(buy("solo", "PROTECTED", "a")).contains("FILL");
+        assertThat(buy("solo", "PROTECTED", "a")).contains("FILL");
+        assertThat(buy("solo", "PROTECTED", "a")).contains("SOLD_OUT");
+
+        commands.runSuccessfully("quote-protection remove --account cautious");
+        assertThat(commands.runSuccessfully("quote-protection list --json")).isEmpty();
+        assertThat(commands.runSuccessfully("changes")).contains("a value of 1500 within 3600000 ms");
+    }
+
     private static String buy(String account, String symbol, String site) {
         return commands.runCommand("order " + symbol + " --side buy --price 100 --quantity 10 --account " + account
                         + " --site " + site)

@@ -59,7 +59,7 @@ class PythonPackageTest {
             commands.repeatUntilSuccessful("accounts load "
                     + Files.writeString(
                             directory.resolve("accounts.csv"),
-                            "account,role,secret,firm\nbank,dealer,%1$s,Bank\ncautious,dealer,%1$s,\nfund,trader,%1$s,Fund\n"
+                            "account,role,secret,firm\nbank,dealer,%1$s,Bank\ncautious,dealer,%1$s,\nprotected,dealer,%1$s,\nfund,trader,%1$s,Fund\n"
                                     .formatted(SECRET)));
 
             commands.runSuccessfully("instruments load "

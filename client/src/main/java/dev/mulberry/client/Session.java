@@ -18,6 +18,7 @@ import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.OpenRequest;
 import dev.mulberry.client.model.OpenRequestList;
 import dev.mulberry.client.model.PostingQuota;
+import dev.mulberry.client.model.QuoteProtection;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.ReportFilter;
 import dev.mulberry.client.model.Request;
@@ -330,6 +331,24 @@ public final class Session implements AutoCloseable {
     /** Like {@link #listCounterparties()}, for one dealer firm unless {@code dealerFirm} is empty. */
     public CompletableFuture<List<CounterpartyPermission>> listCounterparties(String dealerFirm) {
         return new DealerCommands(this).listCounterparties(dealerFirm);
+    }
+
+    /**
+     * Has each site withdraw all postings of this dealer account when it sees them trade {@code maxValue} within {@code interval}, and
+     * report {@code QUOTE_PROTECTION_TRIGGERED}. Fills in flight can exceed the value; see docs/dealer-controls.md. The setting outlasts
+     * the session, and works at a site that is cut off.
+     *
+     * @param maxValue in units of the currency; 0 removes the protection
+     * @param interval 100 ms to 1 hour
+     */
+    public CompletableFuture<ControlChange> setQuoteProtection(long maxValue, Duration interval) {
+        return new DealerCommands(this)
+                .runChange("set-quote-protection", Long.toString(maxValue), Long.toString(interval.toMillis()));
+    }
+
+    /** Lists a dealer's own quote protection, if it has one. An operator or viewer gets those of every account. */
+    public CompletableFuture<List<QuoteProtection>> listQuoteProtections() {
+        return new DealerCommands(this).listQuoteProtections();
     }
 
     /** Returns the reads of trades and open requests, and the operator's cancel. */

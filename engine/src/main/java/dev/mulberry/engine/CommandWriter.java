@@ -29,7 +29,9 @@ import dev.mulberry.engine.command.PolicyCommandEncoder;
 import dev.mulberry.engine.command.PolicyKind;
 import dev.mulberry.engine.command.PostCommandEncoder;
 import dev.mulberry.engine.command.PreOpenCommandEncoder;
+import dev.mulberry.engine.command.ProtectionTriggerCommandEncoder;
 import dev.mulberry.engine.command.ProxyJoinVoteCommandEncoder;
+import dev.mulberry.engine.command.QuoteProtectionCommandEncoder;
 import dev.mulberry.engine.command.RequestOptionsEncoder;
 import dev.mulberry.engine.command.RetireSiteCommandEncoder;
 import dev.mulberry.engine.command.SiteContactCommandEncoder;
@@ -468,6 +470,25 @@ public final class CommandWriter {
         return new BustCommandEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .putEvent(bust, offset, length)
+                .limit();
+    }
+
+    public int writeQuoteProtection(long controlVersion, int accountId, long maxValue, int intervalMillis) {
+        return new QuoteProtectionCommandEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .controlVersion(controlVersion)
+                .maxValue(maxValue)
+                .accountId(accountId)
+                .intervalMillis(intervalMillis)
+                .limit();
+    }
+
+    public int writeProtectionTrigger(int accountId, int triggerCount, boolean reported) {
+        return new ProtectionTriggerCommandEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .accountId(accountId)
+                .triggerCount(triggerCount)
+                .reported(encodeFlag(reported))
                 .limit();
     }
 

@@ -24,7 +24,9 @@ import dev.mulberry.engine.command.OperatorWithdrawalCommandDecoder;
 import dev.mulberry.engine.command.PolicyCommandDecoder;
 import dev.mulberry.engine.command.PolicyKind;
 import dev.mulberry.engine.command.PreOpenCommandDecoder;
+import dev.mulberry.engine.command.ProtectionTriggerCommandDecoder;
 import dev.mulberry.engine.command.ProxyJoinVoteCommandDecoder;
+import dev.mulberry.engine.command.QuoteProtectionCommandDecoder;
 import dev.mulberry.engine.command.RetireSiteCommandDecoder;
 import dev.mulberry.engine.command.SiteContactCommandDecoder;
 import dev.mulberry.engine.event.EventField;
@@ -63,7 +65,7 @@ final class ControlCommands {
         this.log = log;
         this.intake = intake;
         this.scheduler = scheduler;
-        dealerCommands = new DealerControlCommands(controls, scheduler);
+        dealerCommands = new DealerControlCommands(controls, log, scheduler);
         earlyMassCancels = new EarlyMassCancels(state.withdrawals().getScopes(), scheduler);
     }
 
@@ -91,6 +93,12 @@ final class ControlCommands {
             case DealerRuleCommandDecoder.TEMPLATE_ID ->
                 dealerCommands.applyDealerRule(
                         new DealerRuleCommandDecoder().wrapAndApplyHeader(buffer, offset, header), bodyLength);
+            case QuoteProtectionCommandDecoder.TEMPLATE_ID ->
+                dealerCommands.applyQuoteProtection(
+                        new QuoteProtectionCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case ProtectionTriggerCommandDecoder.TEMPLATE_ID ->
+                dealerCommands.applyTrigger(
+                        new ProtectionTriggerCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
             case CloseCommandDecoder.TEMPLATE_ID ->
                 applyClose(new CloseCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
             case DisableAccountCommandDecoder.TEMPLATE_ID ->

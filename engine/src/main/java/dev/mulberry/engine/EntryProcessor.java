@@ -30,7 +30,9 @@ import dev.mulberry.engine.command.OrderCommandDecoder;
 import dev.mulberry.engine.command.PolicyCommandDecoder;
 import dev.mulberry.engine.command.PostCommandDecoder;
 import dev.mulberry.engine.command.PreOpenCommandDecoder;
+import dev.mulberry.engine.command.ProtectionTriggerCommandDecoder;
 import dev.mulberry.engine.command.ProxyJoinVoteCommandDecoder;
+import dev.mulberry.engine.command.QuoteProtectionCommandDecoder;
 import dev.mulberry.engine.command.RetireSiteCommandDecoder;
 import dev.mulberry.engine.command.SiteContactCommandDecoder;
 import dev.mulberry.engine.event.EngineListener;
@@ -361,6 +363,8 @@ final class EntryProcessor {
                 AccountFirmsCommandDecoder.BLOCK_LENGTH + AccountFirmsCommandDecoder.firmIdsHeaderLength();
             case DealerRuleCommandDecoder.TEMPLATE_ID ->
                 DealerRuleCommandDecoder.BLOCK_LENGTH + DealerRuleCommandDecoder.exceptionFirmIdsHeaderLength();
+            case QuoteProtectionCommandDecoder.TEMPLATE_ID -> QuoteProtectionCommandDecoder.BLOCK_LENGTH;
+            case ProtectionTriggerCommandDecoder.TEMPLATE_ID -> ProtectionTriggerCommandDecoder.BLOCK_LENGTH;
             case HaltCommandDecoder.TEMPLATE_ID -> HaltCommandDecoder.BLOCK_LENGTH;
             case DisableAccountCommandDecoder.TEMPLATE_ID -> DisableAccountCommandDecoder.BLOCK_LENGTH;
             case PolicyCommandDecoder.TEMPLATE_ID -> PolicyCommandDecoder.BLOCK_LENGTH;

@@ -12,6 +12,7 @@ import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.engine.site.Counterparties;
 import dev.mulberry.engine.site.InstrumentControls;
+import dev.mulberry.engine.site.QuoteProtections;
 import dev.mulberry.engine.state.StateSnapshot;
 import dev.mulberry.engine.state.Table;
 import dev.mulberry.protocol.PriceType;
@@ -358,6 +359,16 @@ public final class ShardEngine {
     /** Returns the firms and their permissions, for reading only. */
     public Counterparties getCounterparties() {
         return state.controls().getCounterparties();
+    }
+
+    /** Returns the dealers' quote protections, for reading only. */
+    public QuoteProtections getQuoteProtections() {
+        return state.controls().getQuoteProtections();
+    }
+
+    /** Returns the value of a trade in units of the currency, rounded up. */
+    public long computeValue(int instrumentId, long price, long quantity) {
+        return state.controls().getInstruments().computeValue(instrumentId, price, quantity);
     }
 
     /** Returns the disabled accounts, ascending. */

@@ -19,6 +19,7 @@ import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -101,6 +102,18 @@ final class RandomVenueRun {
         TestSite site = venue.getSite(0);
         site.commit(
                 site.commands.writeInstrument(0, 0, /* lotSize= */ 2, /* minFillQuantity= */ 0, /* delisted= */ false));
+        return this;
+    }
+
+    /** Gives accounts 1 and 2 firms, of which the first blocks the second, and account 1 a quote protection that has triggered once. */
+    RandomVenueRun withDealerControls() {
+        for (TestSite site : venue.getSites()) {
+            site.commit(site.commands.writeAccountFirms(0, /* accountCount= */ 0, /* firstAccountId= */ 1, 1, 2));
+            site.commit(site.commands.writeDealerRule(
+                    0, 1, /* blocksByDefault= */ false, BitSet.valueOf(new long[] {1 << 2})));
+            site.commit(site.commands.writeQuoteProtection(0, 1, /* maxValue= */ 3, /* intervalMillis= */ 1000));
+            site.commit(site.commands.writeProtectionTrigger(1, /* triggerCount= */ 1, /* reported= */ true));
+        }
         return this;
     }
 

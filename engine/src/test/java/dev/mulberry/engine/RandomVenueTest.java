@@ -31,6 +31,8 @@ class RandomVenueTest {
                 if (seed % 8 == 0) {
                     reachedTypes.addAll(new RandomVenueRun(seed).withLotSize().run());
                     reachedTypes.addAll(
+                            new RandomVenueRun(seed).withDealerControls().run());
+                    reachedTypes.addAll(
                             new RandomVenueRun(seed).withReplacements().run());
                 }
             } catch (RuntimeException | AssertionError failure) {

@@ -8,7 +8,9 @@ import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Prices;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.agrona.CloseHelper;
@@ -200,6 +202,28 @@ class StockClientTest {
             bank.expectMessage("35=B|148=UNBLOCK_COUNTERPARTY IN_FORCE");
             fund.sendRequest("D", "11=third|54=1|40=2|44=100|38=30|59=3|" + bond);
             fund.expectMessage("35=8|11=third|150=F");
+        }
+    }
+
+    @Test
+    void quoteProtectionCancelsAQuoteAndTellsTheDealer() throws Exception {
+        try (StockClient bank = new StockClient(venue, 0, venue.addAccount(AccountRole.DEALER))) {
+            bank.awaitLogon();
+            bank.sendMessage("B", "148=SET_QUOTE_PROTECTION|33=2|58=many|58=1000");
+            bank.expectMessage("35=j|58=INVALID_ARGUMENT: 'many' is not an integer");
+            bank.sendMessage("B", "148=SET_QUOTE_PROTECTION|33=2|58=3000|58=1000");
+            bank.expectMessage("35=B|148=SET_QUOTE_PROTECTION IN_FORCE");
+            bank.sendMessage("S", "117=quote|133=100|135=3000|" + bond);
+            bank.expectMessage("35=AI|297=0");
+
+            venue.buyAtAnyPrice(0, bond, 30);
+
+            Set<String> missingFields = new HashSet<>(Set.of("|150=4|", "|148=QUOTE_PROTECTION_TRIGGERED|"));
+            while (!missingFields.isEmpty()) {
+                String message = bank.expectMessage("49=MULBERRY");
+                missingFields.removeIf(message::contains);
+            }
+            assertThat(venue.sumOffers(0, bond)).isZero();
         }
     }
 

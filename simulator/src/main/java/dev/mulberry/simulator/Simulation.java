@@ -4,6 +4,7 @@ import static dev.mulberry.simulator.runtime.Violation.require;
 
 import dev.mulberry.client.model.Request;
 import dev.mulberry.client.session.MovePolicy;
+import dev.mulberry.client.session.Queries;
 import dev.mulberry.client.session.SessionOptions;
 import dev.mulberry.node.reference.Account;
 import dev.mulberry.node.reference.ReferenceData;
@@ -183,6 +184,17 @@ public final class Simulation {
 
     public CounterpartyChecker getCounterpartyChecker() {
         return checkers.getCounterpartyChecker();
+    }
+
+    /** Protects {@code dealer}, which has had no fill, at every site. Returns false if the venue runs earlier rules. */
+    public boolean protectDealer(SimulatedClient dealer, long maxValue, Duration interval) {
+        List<List<String>> rows = List.of(List.of(Long.toString(maxValue), Long.toString(interval.toMillis())));
+        boolean isSet = awaitResult(dealer.sendQuery(Queries.runOperatorCommand("dealer.set-quote-protection", rows))
+                .handle((_, failure) -> failure == null));
+        if (isSet) {
+            checkers.recordQuoteProtection(dealer.getAccount().id(), maxValue, interval);
+        }
+        return isSet;
     }
 
     public Operator getOperator(String siteName) {

@@ -10,7 +10,9 @@ import dev.mulberry.client.model.Report;
 import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.ReportType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -63,7 +65,7 @@ final class FillStream extends PolledStream implements SessionListener {
 
     @Override
     public void onReport(Report report) {
-        if (report.isFill() || includesAllReports) {
+        if (report.isFill() || report.type() == ReportType.QUOTE_PROTECTION_TRIGGERED || includesAllReports) {
             reports.add(report);
             Session current = session;
             if (!isPaused && reports.size() >= PAUSE_REPORT_COUNT && current != null) {
@@ -140,14 +142,14 @@ final class FillStream extends PolledStream implements SessionListener {
             isPaused = false;
             getSession().setReportsPaused(false);
         }
-        Map<Integer, CompletableFuture<Instrument>> instrumentsById = new HashMap<>();
+        Map<Integer, CompletableFuture<String>> symbolsById = new HashMap<>();
         IntStream.concat(
                         takenReports.stream().mapToInt(Report::instrumentId),
                         takenBusts.stream().mapToInt(FillBust::instrumentId))
-                .forEach(id -> instrumentsById.computeIfAbsent(id, getSession()::findInstrument));
+                .forEach(id -> symbolsById.computeIfAbsent(id, this::findSymbol));
         IntFunction<String> symbols =
-                id -> Objects.requireNonNull(instrumentsById.get(id)).join().symbol();
-        return CompletableFuture.allOf(instrumentsById.values().toArray(CompletableFuture<?>[]::new))
+                id -> Objects.requireNonNull(symbolsById.get(id)).join();
+        return CompletableFuture.allOf(symbolsById.values().toArray(CompletableFuture<?>[]::new))
                 .whenComplete((_, failure) -> batchFailure = failure)
                 .thenApply(_ -> {
                     batch.set(
@@ -161,6 +163,13 @@ final class FillStream extends PolledStream implements SessionListener {
                                     takenReports,
                                     report -> Results.describeReport(report, symbols.apply(report.instrumentId()))));
                 });
+    }
+
+    /** The symbol of a report about all instruments is empty. */
+    private CompletableFuture<String> findSymbol(int instrumentId) {
+        return instrumentId == Protocol.ALL_INSTRUMENTS
+                ? CompletableFuture.completedFuture("")
+                : getSession().findInstrument(instrumentId).thenApply(Instrument::symbol);
     }
 
     @Override

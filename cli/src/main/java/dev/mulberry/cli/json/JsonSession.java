@@ -168,6 +168,14 @@ public final class JsonSession {
             case "list_counterparties" ->
                 () -> session.listCounterparties()
                         .thenApplyAsync(list -> Results.describeAll(list, Results::describePermission));
+            case "set_quote_protection" -> {
+                long maxValue = call.getLong("max_value");
+                Duration interval = Duration.ofMillis(call.getInt("interval_ms", 0));
+                yield () -> session.setQuoteProtection(maxValue, interval).thenApply(Results::describeChange);
+            }
+            case "list_quote_protections" ->
+                () -> session.listQuoteProtections()
+                        .thenApplyAsync(list -> Results.describeAll(list, Results::describeProtection));
             case "get_book" -> {
                 Instrument instrument = requests.findInstrument(call);
                 int depth = getDepth(call);

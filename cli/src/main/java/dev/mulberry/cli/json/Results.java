@@ -12,6 +12,7 @@ import dev.mulberry.client.model.InstrumentDetails;
 import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.OpenRequest;
+import dev.mulberry.client.model.QuoteProtection;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Protocol;
@@ -150,6 +151,13 @@ final class Results {
                 .put("allowed", permission.isAllowed())
                 .put("blocked_by_operator", permission.blockedByOperator())
                 .put("blocked_by_dealer", permission.blockedByDealer());
+    }
+
+    static ObjectNode describeProtection(QuoteProtection protection) {
+        return createObject()
+                .put("account", protection.account())
+                .put("max_value", protection.maxValue())
+                .put("interval_ms", protection.interval().toMillis());
     }
 
     static ObjectNode describeError(Throwable thrown) {

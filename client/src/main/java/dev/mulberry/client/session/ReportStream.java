@@ -140,7 +140,7 @@ final class ReportStream {
     /** Returns false for what later happens to a posting, which is reported under the id of its post. */
     private boolean isAnswerToRequest() {
         return switch (report.reportType()) {
-            case SUSPENDED, RESUMED, IN_DOUBT -> false;
+            case SUSPENDED, RESUMED, IN_DOUBT, QUOTE_PROTECTION_TRIGGERED -> false;
             default -> !report.flags().maker();
         };
     }

@@ -14,7 +14,7 @@ import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Withdrawals;
 
 /**
- * Withdraws all that this site knows of an account that has disconnected or is disabled, and tells the other sites with
+ * Withdraws all that this site knows of an account that has disconnected, is disabled or has reached its quote protection, and tells the other sites with
  * an ACCOUNT_WITHDRAWN event. Unlike a mass cancel, it spares what this site has yet to import: the account may have
  * moved to another site, and cannot repeat there a withdrawal that it never sent.
  */

@@ -138,8 +138,10 @@ public enum EventType {
      * A close has the account id {@link Event#NO_ID}.
      */
     MASS_CANCEL_APPLIED(65, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, SENDER_ID),
-    /** A mass cancel after a disconnection or a disable. It covers what the origin knew, and its cancel events have request id 0. */
+    /** A mass cancel after a disconnection, a disable or a trigger of quote protection. It covers what the origin knew, and its cancel events have request id 0. */
     ACCOUNT_WITHDRAWN(56, ACCOUNT_ID, TIMESTAMP_A, TIMESTAMP_B, TIMESTAMP_C),
+    /** The origin has seen the dealer reach its quote protection for the EPOCH-th time. Each shard logs an ACCOUNT_WITHDRAWN. */
+    QUOTE_PROTECTION_TRIGGERED(101, ACCOUNT_ID, EPOCH),
     /** The origin's waiting orders expire. EPOCH is the close's negative withdrawal id or, for a close without one, its number. */
     VENUE_CLOSED(51, EPOCH),
     /** A close acts as a mass cancel of all postings. EPOCH counts the closes that do. */

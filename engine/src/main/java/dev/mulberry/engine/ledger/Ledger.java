@@ -110,6 +110,7 @@ final class Ledger {
                     CUTOFFS_APPLIED,
                     QUOTA_REQUESTED,
                     FIRM_QUOTA_REQUESTED,
+                    QUOTE_PROTECTION_TRIGGERED,
                     FILLS_CLAIMED,
                     FRONTIER_MARKER,
                     OPERATOR_CANCEL,

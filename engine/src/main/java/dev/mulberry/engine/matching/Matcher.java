@@ -11,6 +11,7 @@ import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Suspensions;
 import dev.mulberry.engine.ledger.Withdrawals;
+import dev.mulberry.engine.site.QuoteProtections;
 import dev.mulberry.engine.state.SumTrees;
 import dev.mulberry.engine.state.WorkBudget;
 import dev.mulberry.protocol.PriceType;
@@ -217,6 +218,14 @@ public final class Matcher {
                 .set(EventField.PRICE, postings.getPrice(posting))
                 .set(EventField.QUANTITY, quantity);
         log.append(evidence.addPassedPrice(fill, order, posting));
+        QuoteProtections protections = state.controls().getQuoteProtections();
+        if (protections.isActive()) {
+            long value = state.controls()
+                    .getInstruments()
+                    .computeValue(order.getInstrumentId(), postings.getPrice(posting), quantity);
+            protections.addFill(
+                    postings.getAccountId(posting), value, state.clock().getShardTimeNanos());
+        }
         fillHandler.accept(posting);
     }
 }

@@ -138,6 +138,7 @@ final class OrderExecutor {
             extendDeadline(row, order.getQuotaWaitNanos());
             scheduleNextAttempt(row, order, outcome);
         }
+        state.controls().getQuoteProtections().triggerExhaustedAccounts();
     }
 
     /**
@@ -191,6 +192,7 @@ final class OrderExecutor {
             orders.saveProgress(row, order);
             scheduleNextAttempt(row, order, outcome);
         }
+        state.controls().getQuoteProtections().triggerExhaustedAccounts();
     }
 
     /** Matches and plans within the work that the entry and the account have left. {@code row} is NO_ROW for a new order. */

@@ -34,6 +34,7 @@ import dev.mulberry.engine.report.OperatorCancels;
 import dev.mulberry.engine.state.RowPool;
 import dev.mulberry.engine.state.RowScan;
 import dev.mulberry.engine.state.WorkSignal;
+import dev.mulberry.protocol.Protocol;
 import java.util.function.IntConsumer;
 
 /**
@@ -93,6 +94,11 @@ public final class RequestScheduler {
         state.store().addScalar("lifecycle.sweptLast", () -> sweptLast, value -> sweptLast = value);
         deferredCancels = new DeferredCancels(state);
         accountWithdrawals = new AccountWithdrawals(state, log, sweep, deferredCancels);
+        Request withdrawal = new Request();
+        state.controls()
+                .getQuoteProtections()
+                .setWithdrawer(accountId -> accountWithdrawals.withdrawAccount(
+                        withdrawal.reset(accountId, MassCancels.UNSOLICITED, Protocol.ALL_INSTRUMENTS, 0)));
         appliedMassCancels = new AppliedMassCancels(state);
         state.withdrawals().addAttachment(appliedMassCancels);
         MassCancelIds ids = new MassCancelIds(state);

@@ -21,6 +21,7 @@ public final class Controls {
     private final UnloggedHalts unloggedHalts;
     private final PreOpen preOpen;
     private final Counterparties counterparties;
+    private final QuoteProtections quoteProtections;
     private final InstrumentControls instruments;
     private final IntMap disabledAccounts;
     private final IntMap disconnectTimeoutsMillis;
@@ -42,6 +43,7 @@ public final class Controls {
         unloggedHalts = new UnloggedHalts(store);
         preOpen = new PreOpen(store);
         counterparties = new Counterparties(store);
+        quoteProtections = new QuoteProtections(store);
         instruments = new InstrumentControls(store);
         disabledAccounts = new IntMap(store, "controls.disabledAccounts");
         disconnectTimeoutsMillis = new IntMap(store, "controls.disconnectTimeoutsMillis");
@@ -108,6 +110,10 @@ public final class Controls {
 
     public Counterparties getCounterparties() {
         return counterparties;
+    }
+
+    public QuoteProtections getQuoteProtections() {
+        return quoteProtections;
     }
 
     public PreOpen getPreOpen() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mulberry.client.Session;
 import dev.mulberry.client.model.ControlChange;
+import dev.mulberry.client.model.Report;
 import dev.mulberry.fix.loop.PagedTask;
 import dev.mulberry.fix.loop.StepQueue;
 import dev.mulberry.fix.message.InboundFields;
@@ -12,7 +13,9 @@ import dev.mulberry.fix.message.InboundMessage;
 import dev.mulberry.fix.message.OutboundFields;
 import dev.mulberry.fix.message.OutboundMessage;
 import dev.mulberry.fix.message.RequestRefusal;
+import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +34,7 @@ import quickfix.field.Text;
 public final class DealerRequests {
     private static final String BLOCK = "BLOCK_COUNTERPARTY";
     private static final String UNBLOCK = "UNBLOCK_COUNTERPARTY";
+    private static final String PROTECT = "SET_QUOTE_PROTECTION";
 
     private final Session venue;
     private final StepQueue steps;
@@ -57,6 +61,15 @@ public final class DealerRequests {
                                 : describeChange(request, change.join()))));
     }
 
+    /** Returns the News for a report of the type {@code QUOTE_PROTECTION_TRIGGERED}. */
+    static OutboundMessage describeTrigger(Report report) {
+        String text = "site " + Protocol.formatSite(report.eventId().origin())
+                + " has withdrawn all postings and quotes of account " + report.accountId();
+        return OutboundMessage.ofType(MsgType.NEWS)
+                .set(Headline.FIELD, report.type())
+                .setGroup(LinesOfText.FIELD, List.of(new OutboundFields().set(Text.FIELD, text)));
+    }
+
     private CompletableFuture<ControlChange> sendChange(InboundMessage request) {
         try {
             return switch (request.getText(Headline.FIELD)) {
@@ -64,14 +77,28 @@ public final class DealerRequests {
                     venue.blockCounterparty(readLines(request, "the firm").getFirst());
                 case UNBLOCK ->
                     venue.unblockCounterparty(readLines(request, "the firm").getFirst());
+                case PROTECT -> {
+                    List<String> lines = readLines(request, "the value", "the interval in milliseconds");
+                    yield venue.setQuoteProtection(
+                            parseInteger(lines.get(0)), Duration.ofMillis(parseInteger(lines.get(1))));
+                }
                 default ->
-                    throw new RequestRefusal(Reason.INVALID_ARGUMENT, "Headline must be " + BLOCK + " or " + UNBLOCK);
+                    throw new RequestRefusal(
+                            Reason.INVALID_ARGUMENT, "Headline must be " + BLOCK + ", " + UNBLOCK + " or " + PROTECT);
             };
         } catch (RequestRefusal refusal) {
             return CompletableFuture.failedFuture(refusal);
         } catch (IllegalArgumentException e) {
             return CompletableFuture.failedFuture(
                     new RequestRefusal(Reason.INVALID_ARGUMENT, String.valueOf(e.getMessage())));
+        }
+    }
+
+    private static long parseInteger(String line) throws RequestRefusal {
+        try {
+            return Long.parseLong(line);
+        } catch (NumberFormatException _) {
+            throw new RequestRefusal(Reason.INVALID_ARGUMENT, "'" + line + "' is not an integer");
         }
     }
 

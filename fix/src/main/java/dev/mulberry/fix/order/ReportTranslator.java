@@ -143,6 +143,10 @@ final class ReportTranslator {
     }
 
     private void applyReport(Report report) {
+        if (report.type() == ReportType.QUOTE_PROTECTION_TRIGGERED) {
+            output.accept(DealerRequests.describeTrigger(report));
+            return;
+        }
         FixOrder order = findOrder(
                         report, report.targetRequestId() != 0 ? report.targetRequestId() : report.requestId())
                 .map(found -> acceptReplacement(found, report))

@@ -14,6 +14,7 @@ import dev.mulberry.node.control.codec.LoadScheduleDecoder;
 import dev.mulberry.node.control.codec.MessageHeaderDecoder;
 import dev.mulberry.node.control.codec.PutSettingDecoder;
 import dev.mulberry.node.control.codec.RestrictionKind;
+import dev.mulberry.node.control.codec.SetQuoteProtectionDecoder;
 import dev.mulberry.protocol.AccountRole;
 import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
@@ -60,7 +61,7 @@ final class Change {
                     DefineReferencePricesDecoder.TEMPLATE_ID,
                     DefineDailyLimitsDecoder.TEMPLATE_ID -> true;
             case CloseVenueDecoder.TEMPLATE_ID -> true;
-            case EditCounterpartiesDecoder.TEMPLATE_ID -> true;
+            case EditCounterpartiesDecoder.TEMPLATE_ID, SetQuoteProtectionDecoder.TEMPLATE_ID -> true;
             case LoadScheduleDecoder.TEMPLATE_ID, EnterPhaseDecoder.TEMPLATE_ID -> ScheduleChanges.isReadable(this);
             default -> message.getTemplateId() <= CompleteCommandDecoder.TEMPLATE_ID;
         };

@@ -16,6 +16,7 @@ import dev.mulberry.node.control.codec.LoadScheduleDecoder;
 import dev.mulberry.node.control.codec.PublishDefinitionsDecoder;
 import dev.mulberry.node.control.codec.PutSettingDecoder;
 import dev.mulberry.node.control.codec.RemoveRestrictionDecoder;
+import dev.mulberry.node.control.codec.SetQuoteProtectionDecoder;
 import dev.mulberry.node.control.codec.SetSiteStateDecoder;
 import dev.mulberry.node.reference.Account;
 import dev.mulberry.node.reference.ProvisionalRetirements;
@@ -102,6 +103,14 @@ final class ChangeDescriber {
                 addRow(change, step.describeAction(), "schedule", step.describeDetail());
             }
             case EditCounterpartiesDecoder.TEMPLATE_ID -> describeCounterparties(change);
+            case SetQuoteProtectionDecoder.TEMPLATE_ID -> {
+                SetQuoteProtectionDecoder setting = message.decode(new SetQuoteProtectionDecoder());
+                addRow(
+                        change,
+                        "set quote protection",
+                        getAccountName(setting.accountId()),
+                        QuoteProtectionCommands.describeSetting(setting.maxValue(), setting.intervalMillis()));
+            }
             case CompleteCommandDecoder.TEMPLATE_ID -> {}
             default -> addRow(change, "change of kind " + message.getTemplateId(), "", "");
         }

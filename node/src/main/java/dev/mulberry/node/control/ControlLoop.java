@@ -12,6 +12,7 @@ import dev.mulberry.node.control.codec.FetchChangesDecoder;
 import dev.mulberry.node.control.codec.FetchHeadDecoder;
 import dev.mulberry.node.control.codec.LeaseGrantDecoder;
 import dev.mulberry.node.control.codec.LeaseRequestDecoder;
+import dev.mulberry.node.control.codec.ProtectedValuesDecoder;
 import dev.mulberry.node.control.codec.RelayedHeadDecoder;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.replica.Replica;
@@ -61,6 +62,7 @@ public final class ControlLoop implements Loop {
     private final CommandServer server;
     private final StatusCommands status;
     private final EnforcementSurvey enforcement;
+    private final QuoteProtectionMonitor protectionMonitor;
     private int leadershipChangeCount;
 
     /** Loads the control group's snapshot. Blocks. */
@@ -85,6 +87,8 @@ public final class ControlLoop implements Loop {
                 lease);
         this.status = new StatusCommands(this, node, statuses);
         this.enforcement = new EnforcementSurvey(this, node, publisher);
+        this.protectionMonitor = new QuoteProtectionMonitor(node, loop);
+        addService(protectionMonitor);
         status.addProblemSource(() -> exchange.listProblems(loop.getTimeSource().getMonotonicNanos()));
         status.addProblemSource(() -> exchange.isUpgradeRequired()
                 ? List.of("it receives no halts or reference data, because a change needs a newer release. Upgrade it.")
@@ -105,6 +109,7 @@ public final class ControlLoop implements Loop {
         TradingDayCommands.registerCommands(this, node);
         DealerCommands dealerCommands = new DealerCommands(this, server, loop.getTimeSource()::getMonotonicNanos);
         new CounterpartyCommands(state.getCounterpartyBlocks(), dealerCommands).registerCommands(this, node);
+        QuoteProtectionCommands.registerCommands(this, dealerCommands, node);
         addService(new ScheduleRunner(node, loop, group, state, writer));
         RetirementCoordinator retirements =
                 new RetirementCoordinator(node, loop, this, state, exchange, writer, status);
@@ -314,6 +319,8 @@ public final class ControlLoop implements Loop {
                 leaseExchange.onRequest(senderId, message.decode(new LeaseRequestDecoder()), nowNanos);
             case LeaseGrantDecoder.TEMPLATE_ID ->
                 leaseExchange.onGrant(message.decode(new LeaseGrantDecoder()), nowNanos);
+            case ProtectedValuesDecoder.TEMPLATE_ID ->
+                protectionMonitor.onValues(message.decode(new ProtectedValuesDecoder()), nowNanos);
             case CommandCallDecoder.TEMPLATE_ID -> server.onCall(source, message.decode(new CommandCallDecoder()));
             case CommandResultDecoder.TEMPLATE_ID -> relay.onResult(message.decode(new CommandResultDecoder()));
             default -> node.getCounters().getCounter("control_unknown_messages").increment();

@@ -20,6 +20,7 @@ import dev.mulberry.node.control.codec.PublishDefinitionsDecoder;
 import dev.mulberry.node.control.codec.PutSettingDecoder;
 import dev.mulberry.node.control.codec.RemoveRestrictionDecoder;
 import dev.mulberry.node.control.codec.RestrictionKind;
+import dev.mulberry.node.control.codec.SetQuoteProtectionDecoder;
 import dev.mulberry.node.control.codec.SetSiteStateDecoder;
 import dev.mulberry.node.control.legacy.CloseNumbers;
 import dev.mulberry.node.control.legacy.DisableNumbers;
@@ -125,7 +126,10 @@ final class ReferenceState {
 
     /** Returns the rules version that the applied changes prove every active site to apply, or 0. */
     int getMinRulesVersion() {
-        return withdrawalIds.isEmpty() && !data.getFirms().hasFirms() && !hasTradingDayChange
+        return withdrawalIds.isEmpty()
+                        && !data.getFirms().hasFirms()
+                        && data.getQuoteProtections().isEmpty()
+                        && !hasTradingDayChange
                 ? 0
                 : OperatorWithdrawals.FIRST_RULES_VERSION;
     }
@@ -194,6 +198,10 @@ final class ReferenceState {
             case CloseVenueDecoder.TEMPLATE_ID -> closeVenue(change, message.decode(new CloseVenueDecoder()));
             case LoadScheduleDecoder.TEMPLATE_ID, EnterPhaseDecoder.TEMPLATE_ID -> applyScheduleStep(change);
             case EditCounterpartiesDecoder.TEMPLATE_ID -> editCounterparties(change);
+            case SetQuoteProtectionDecoder.TEMPLATE_ID -> {
+                data = QuoteProtectionCommands.applyChange(change, data);
+                advanceRestrictionVersion(change);
+            }
             case PutSettingDecoder.TEMPLATE_ID -> {
                 PutSettingDecoder setting = message.decode(new PutSettingDecoder());
                 data = data.withSetting(setting.key(), setting.value());

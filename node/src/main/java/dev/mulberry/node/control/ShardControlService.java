@@ -33,6 +33,7 @@ final class ShardControlService implements ShardService {
     private final RiskControlProposer riskControls;
     private final CommandWriter commands = new CommandWriter();
     private final CounterpartyProposer counterparties;
+    private final QuoteProtectionProposer quoteProtections;
     private long proposedVersion;
     private int proposedCloseCount;
     private int proposedPostingCloseCount;
@@ -51,6 +52,7 @@ final class ShardControlService implements ShardService {
         this.lease = lease;
         this.counterparties = new CounterpartyProposer(shard, commands);
         this.riskControls = new RiskControlProposer(shard);
+        this.quoteProtections = new QuoteProtectionProposer(shard, commands);
         this.closeDeadline = new CloseDeadline(shard.getNodeContext().getClockGuard());
         this.appliedVersionConsumer = appliedVersionConsumer;
     }
@@ -86,6 +88,7 @@ final class ShardControlService implements ShardService {
         proposedPostingCloseCount = 0;
         proposedInstrumentsVersion = 0;
         counterparties.forgetProposals();
+        quoteProtections.forgetProposals();
         appliedVersionConsumer.accept(ReferencePublisher.NOT_LEADER);
     }
 
@@ -108,6 +111,7 @@ final class ShardControlService implements ShardService {
             proposeInstruments(data, shard.getEngine());
             counterparties.proposeDifference(data);
             riskControls.proposeDifference(data);
+            quoteProtections.proposeSettings(data);
             proposeDisables(data, shard.getEngine());
             proposeCutoffs(data, shard.getEngine());
             proposePhase(data.getVersion(), phase);
@@ -129,8 +133,9 @@ final class ShardControlService implements ShardService {
         if (awaitingControlState && hasControlState(data, isLeaseExpired)) {
             setAwaitingControlState(false);
         }
+        long deadlineNanos = Math.min(quoteProtections.proposeTriggers(nowNanos), closeDeadline.getNextCheckNanos());
         // A common grid lets all shards of a loop share one wake-up.
-        return Math.min(Loop.computeNextTick(nowNanos, CHECK_INTERVAL_NANOS), closeDeadline.getNextCheckNanos());
+        return Math.min(Loop.computeNextTick(nowNanos, CHECK_INTERVAL_NANOS), deadlineNanos);
     }
 
     /** Returns whether the engine has applied the node's reference data or, without any, the halt of an expired lease. */

@@ -238,6 +238,7 @@ public final class ReportWriter {
             case SUSPENDED -> ReportType.SUSPENDED;
             case RESUMED -> ReportType.RESUMED;
             case IN_DOUBT -> ReportType.IN_DOUBT;
+            case QUOTE_PROTECTION_TRIGGERED -> ReportType.QUOTE_PROTECTION_TRIGGERED;
             default -> ReportType.NULL_VAL;
         };
     }

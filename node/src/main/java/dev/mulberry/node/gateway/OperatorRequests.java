@@ -27,7 +27,8 @@ final class OperatorRequests {
             "firms.list",
             "changes.list",
             "schedule.show",
-            "dealer.list-counterparties");
+            "dealer.list-counterparties",
+            "dealer.list-quote-protections");
 
     private final Session session;
     private final OperatorRelay relay;

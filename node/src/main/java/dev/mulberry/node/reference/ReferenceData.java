@@ -39,6 +39,7 @@ public final class ReferenceData {
     private NameTable<Instrument> instruments = new NameTable<>(Instrument::id, Instrument::symbol);
     private NameTable<Account> accounts = new NameTable<>(Account::id, Account::name);
     private Firms firms = Firms.EMPTY;
+    private SortedMap<Integer, QuoteProtectionSetting> quoteProtectionsByAccountId = Collections.emptySortedMap();
     private SortedMap<Integer, DealerPermissions> permissionsByDealerFirmId = Collections.emptySortedMap();
     private boolean venueHalted;
     private boolean preOpen;
@@ -67,6 +68,7 @@ public final class ReferenceData {
         instruments = original.instruments;
         accounts = original.accounts;
         firms = original.firms;
+        quoteProtectionsByAccountId = original.quoteProtectionsByAccountId;
         permissionsByDealerFirmId = original.permissionsByDealerFirmId;
         venueHalted = original.venueHalted;
         preOpen = original.preOpen;
@@ -149,6 +151,11 @@ public final class ReferenceData {
 
     public DealerPermissions getDealerPermissions(int dealerFirmId) {
         return permissionsByDealerFirmId.getOrDefault(dealerFirmId, DealerPermissions.NONE);
+    }
+
+    /** Returns by account id the setting of each dealer that has ever had one. The map is the same object until it changes. */
+    public SortedMap<Integer, QuoteProtectionSetting> getQuoteProtections() {
+        return quoteProtectionsByAccountId;
     }
 
     /** Returns whether the whole venue refuses orders. */
@@ -298,6 +305,15 @@ public final class ReferenceData {
         newPermissions.put(dealerFirmId, permissions);
         ReferenceData copy = new ReferenceData(this);
         copy.permissionsByDealerFirmId = Collections.unmodifiableSortedMap(newPermissions);
+        return copy;
+    }
+
+    /** Keeps the account's setting if that is newer. */
+    public ReferenceData withQuoteProtection(int accountId, QuoteProtectionSetting setting) {
+        SortedMap<Integer, QuoteProtectionSetting> newSettings = new TreeMap<>(quoteProtectionsByAccountId);
+        newSettings.merge(accountId, setting, QuoteProtectionSetting::selectNewer);
+        ReferenceData copy = new ReferenceData(this);
+        copy.quoteProtectionsByAccountId = Collections.unmodifiableSortedMap(newSettings);
         return copy;
     }
 

@@ -19,6 +19,7 @@ public final class NodeContext {
     /** Long enough for the load estimates of placement to forget a catch-up. */
     private static final long CATCH_UP_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    private final ProtectedDealers protectedDealers = new ProtectedDealers();
     private final int nodeId;
     private final NodeSettings settings;
     private final ClockGuard clockGuard;
@@ -149,6 +150,10 @@ public final class NodeContext {
 
     public Counters getCounters() {
         return counters;
+    }
+
+    public ProtectedDealers getProtectedDealers() {
+        return protectedDealers;
     }
 
     public RateLimiter getRateLimiter(int accountId) {

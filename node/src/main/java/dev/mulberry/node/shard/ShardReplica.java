@@ -188,6 +188,10 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
         for (ShardService service : engineListeners) {
             service.onEvent(origin, index, runningHash, event);
         }
+        // A listening service would cost every event a call, whether or not any dealer is protected.
+        if (engine.getQuoteProtections().isActive() && isLeader()) {
+            node.getProtectedDealers().recordEvent(event, engine);
+        }
     }
 
     @Override

@@ -24,6 +24,7 @@ import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Recorder;
 import dev.mulberry.simulator.runtime.Scheduler;
 import dev.mulberry.simulator.runtime.SimulatedNode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntSupplier;
@@ -39,7 +40,8 @@ public final class Checkers {
 
     private final CommittedLogs logs = new CommittedLogs();
     private final EscrowChecker escrowChecker = new EscrowChecker(logs);
-    private final CounterpartyChecker counterpartyChecker = new CounterpartyChecker(site -> logs.isLost(site, 0));
+    private final CounterpartyChecker counterpartyChecker =
+            new CounterpartyChecker(site -> logs.isLost(site, 0), this::getWallNanos);
     private final MatchingChecker matchingChecker = new MatchingChecker(counterpartyChecker);
     private final TimestampChecker timestampChecker = new TimestampChecker();
     private final RequestChecker requestChecker = new RequestChecker(logs);
@@ -48,6 +50,7 @@ public final class Checkers {
     private final DeadlineChecker deadlineChecker = new DeadlineChecker();
     private final OrderRecordChecker orderRecordChecker = new OrderRecordChecker();
     private final DailyLimitChecker dailyLimitChecker = new DailyLimitChecker();
+    private final QuoteProtectionChecker quoteProtectionChecker = new QuoteProtectionChecker();
     private final MassCancelModel massCancelModel;
     private final MassCancelChecker massCancelChecker;
     private final DisconnectChecker disconnectChecker;
@@ -82,6 +85,16 @@ public final class Checkers {
 
     public CounterpartyChecker getCounterpartyChecker() {
         return counterpartyChecker;
+    }
+
+    /** Records a quote protection that every site enforces, before the dealer's first fill. */
+    public void recordQuoteProtection(int dealerId, long maxValue, Duration interval) {
+        quoteProtectionChecker.recordProtection(dealerId, maxValue, interval);
+        disconnectChecker.recordQuoteProtection(dealerId);
+    }
+
+    QuoteProtectionChecker getQuoteProtectionChecker() {
+        return quoteProtectionChecker;
     }
 
     public OperatorCommands getOperatorCommands() {
@@ -173,6 +186,10 @@ public final class Checkers {
         }
     }
 
+    private long getWallNanos() {
+        return scheduler.getWallNanos();
+    }
+
     private boolean mayBeDisabled(int accountId) {
         return operatorCommands.getChanges().stream().anyMatch(command -> command.scope.accountId() == accountId);
     }
@@ -248,7 +265,9 @@ public final class Checkers {
             recorder.recordOccurrence("event." + committed.event().getType(), committed);
             logs.addEvent(site, committed);
             logs.recordRulesVersion(committed, shard.getEngine().getRulesVersion());
-            counterpartyChecker.checkCommit(committed);
+            counterpartyChecker.checkCommit(committed, shard.isLeader());
+            quoteProtectionChecker.checkCommit(
+                    getViewKey(), committed.event(), shard.getEngine().getShardTimeNanos());
             matchingChecker.checkCommit(committed, shard.getEngine());
             timestampChecker.checkCommit(getViewKey(), committed, scheduler.getWallNanos());
             requestChecker.checkCommit(committed);

@@ -54,7 +54,8 @@ public final class ConvergenceChecker {
                 .or(this::findIncompleteHistory)
                 .or(this::findMissingDelivery)
                 .or(checkers.getMassCancelChecker()::findUnendedRequest)
-                .or(this::findUnfinishedDisconnect);
+                .or(this::findUnfinishedDisconnect)
+                .or(this::findUnfinishedTrigger);
     }
 
     /** Checks that replicas at one index have one state, and that each site's ledger agrees with the committed fills. */
@@ -272,5 +273,16 @@ public final class ConvergenceChecker {
 
     private static String describeReplica(Shard replica) {
         return NodeId.formatName(replica.getNodeContext().getNodeId()) + " shard " + replica.getShardId();
+    }
+
+    private Optional<String> findUnfinishedTrigger() {
+        return getReplicas().stream()
+                .collect(Collectors.groupingBy(
+                        replica -> replica.getNodeContext().getSite(),
+                        Collectors.mapping(Shard::getEngine, Collectors.toList())))
+                .values()
+                .stream()
+                .flatMap(engines -> checkers.getQuoteProtectionChecker().findUnfinishedTrigger(engines).stream())
+                .findFirst();
     }
 }

@@ -15,9 +15,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,6 +33,8 @@ import java.util.stream.Stream;
 public final class CounterpartyChecker {
     /** Names one permission. {@code byDealer} tells the dealer's own from the operators'. */
     public record Pair(String dealerFirm, String clientFirm, boolean byDealer) {}
+
+    private static final long MAX_CLOCK_ERROR_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private record Level(int instrumentId, long price) {}
 
@@ -54,12 +60,18 @@ public final class CounterpartyChecker {
     private final Map<Pair, List<Attempt>> attemptsByPair = new HashMap<>();
     private final Map<Level, Set<Integer>> dealerIdsByLevel = new HashMap<>();
     private final IntPredicate wasLost;
+    private final LongSupplier trueClock;
+
+    /** By true time, the {@link #time} of each answer. */
+    private final NavigableMap<Long, Long> answerTimes = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
+
     private Map<Integer, String> firmsByAccountId = Map.of();
     private boolean areFirmsInForce;
     private long time;
 
     /** @param wasLost tells whether a site was ever lost, so that it may lack a change that it had acknowledged */
-    CounterpartyChecker(IntPredicate wasLost) {
+    CounterpartyChecker(IntPredicate wasLost, LongSupplier trueClock) {
+        this.trueClock = trueClock;
         this.wasLost = wasLost;
     }
 
@@ -81,6 +93,7 @@ public final class CounterpartyChecker {
         attemptsByPair.computeIfAbsent(pair, _ -> new ArrayList<>()).add(attempt);
         return pendingSites -> {
             attempt.answerTime = ++time;
+            answerTimes.put(trueClock.getAsLong(), time);
             attempt.pendingSites = pendingSites;
         };
     }
@@ -99,12 +112,21 @@ public final class CounterpartyChecker {
                         level));
     }
 
-    void checkCommit(CommittedEvent committed) {
+    /**
+     * @param isAtLeader false if no serving leader applies the event first. It may then be from an entry that a failed leader had
+     *     stamped, which precedes a block that was answered while the shard had no leader
+     */
+    void checkCommit(CommittedEvent committed, boolean isAtLeader) {
         Event event = committed.event();
         if (event.getType() == EventType.FILL) {
+            long sinceTime = isAtLeader
+                    ? time
+                    : answerTimes
+                            .floorEntry(event.getWallNanos() - MAX_CLOCK_ERROR_NANOS)
+                            .getValue();
             require(
                     !isCertainlyBlocked(
-                            committed.id().origin(), event.getPostingAccountId(), event.getAccountId(), time),
+                            committed.id().origin(), event.getPostingAccountId(), event.getAccountId(), sinceTime),
                     "blocked counterparties trade: %s",
                     committed);
         } else if (event.getType().hasField(EventField.PRICE)) {

@@ -66,6 +66,11 @@ final class DisconnectChecker {
         sessionSitesByAccount.computeIfAbsent(accountId, _ -> new ArrayList<>()).add(siteSupplier);
     }
 
+    /** Records an account that any site may withdraw, because it has a quote protection. */
+    void recordQuoteProtection(int accountId) {
+        sessionSitesByAccount.putIfAbsent(accountId, new ArrayList<>());
+    }
+
     /** Sees each event once, before any application of it. */
     void checkCommit(ViewKey viewKey, CommittedEvent committed) {
         Event event = committed.event();

@@ -53,6 +53,7 @@ public record SeedRun(
     private static final int SEEDS_PER_CANCEL_ON_DISCONNECT = 4;
     private static final int SEEDS_PER_ZONED_CLUSTER = 2;
     private static final int SEEDS_PER_UPGRADE = 7;
+    private static final int SEEDS_PER_QUOTE_PROTECTION = 3;
 
     /** Runs the seed, passing each line of its trace to {@code traceOutput} if that is not null. */
     public static SeedRun runSeed(long seed, @Nullable Consumer<String> traceOutput) {
@@ -176,6 +177,15 @@ public record SeedRun(
         }
     }
 
+    /** The limit is the value of 1 to 32 ordinary fills. */
+    private static void protectFirstDealer(Simulation simulation) {
+        RandomGenerator random = simulation.getCluster().getScheduler().getRandom();
+        simulation.protectDealer(
+                simulation.getClients().getFirst(),
+                1000L << random.nextInt(6),
+                Duration.ofMillis(100L << random.nextInt(7)));
+    }
+
     private static void runRounds(Simulation simulation, long seed) {
         for (String siteName : simulation.getLiveSiteNames()) {
             simulation.connectDealer(siteName);
@@ -198,6 +208,9 @@ public record SeedRun(
         RepriceChecker repriceChecker = new RepriceChecker(simulation.getCommittedLogs());
         simulation.getClients().forEach(client -> client.queryPendingSitesOfAmends(repriceChecker));
         chooseDefaultSuspensionTimeout(simulation);
+        if (seed % SEEDS_PER_QUOTE_PROTECTION == 2) {
+            protectFirstDealer(simulation);
+        }
         CounterpartyWorkload counterparties = new CounterpartyWorkload(simulation, new RandomChoices(simulation));
         ReportWorkload reports =
                 connectReportReader(simulation, counterparties.listFirmRows(), new RandomChoices(simulation));

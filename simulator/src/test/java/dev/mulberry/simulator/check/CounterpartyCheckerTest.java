@@ -25,7 +25,7 @@ class CounterpartyCheckerTest {
     private static final Pair BY_DEALER = new Pair("Bank", "Fund", /* byDealer= */ true);
     private static final Pair BY_OPERATOR = new Pair("Bank", "Fund", /* byDealer= */ false);
 
-    private final CounterpartyChecker checker = new CounterpartyChecker(_ -> false);
+    private final CounterpartyChecker checker = new CounterpartyChecker(_ -> false, () -> 0);
 
     @BeforeEach
     void defineFirms() {
@@ -64,6 +64,15 @@ class CounterpartyCheckerTest {
         commitFill(0, TRADER);
     }
 
+    @Test
+    void fillOfAFailedLeaderIsJudgedByItsStamp() {
+        checker.beginAttempt(0, BY_DEALER, /* blocks= */ true).accept(List.of());
+
+        commitFill(0, TRADER, /* wallNanos= */ 0, /* isAtLeader= */ false);
+        assertThatThrownBy(() -> commitFill(0, TRADER, /* wallNanos= */ 600_000_000, /* isAtLeader= */ false))
+                .isInstanceOf(Violation.class);
+    }
+
     private void assertFillIsViolation(int site, int traderId) {
         assertThatThrownBy(() -> commitFill(site, traderId))
                 .isInstanceOf(Violation.class)
@@ -71,11 +80,16 @@ class CounterpartyCheckerTest {
     }
 
     private void commitFill(int site, int traderId) {
+        commitFill(site, traderId, /* wallNanos= */ 0, /* isAtLeader= */ true);
+    }
+
+    private void commitFill(int site, int traderId, long wallNanos, boolean isAtLeader) {
         Event fill = new Event()
                 .reset(EventType.FILL)
+                .setTime(wallNanos, wallNanos)
                 .set(EventField.ACCOUNT_ID, traderId)
                 .set(EventField.POSTING_ACCOUNT_ID, DEALER);
-        checker.checkCommit(new CommittedEvent(new EventId(0, site, 1), 0, fill));
+        checker.checkCommit(new CommittedEvent(new EventId(0, site, 1), 0, fill), isAtLeader);
     }
 
     private static Account createAccount(int id, String firm) {

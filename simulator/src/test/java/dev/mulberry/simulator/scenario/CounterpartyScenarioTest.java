@@ -32,6 +32,7 @@ class CounterpartyScenarioTest extends Scenario {
         startCluster();
         dealer = connectDealer("a");
         dealerAtC = simulation.connectAccount(dealer.getAccount(), "c");
+        dealerAtC.setLastRequestId(1_000_000);
         traderAtB = connectTrader("b");
         traderAtC = connectTrader("c");
         setFirm(dealer, "Bank");
