@@ -266,8 +266,7 @@ public final class Checkers {
             logs.addEvent(site, committed);
             logs.recordRulesVersion(committed, shard.getEngine().getRulesVersion());
             counterpartyChecker.checkCommit(committed, shard.isLeader());
-            quoteProtectionChecker.checkCommit(
-                    getViewKey(), committed.event(), shard.getEngine().getShardTimeNanos());
+            quoteProtectionChecker.checkCommit(getViewKey(), committed.event(), shard.getEngine());
             matchingChecker.checkCommit(committed, shard.getEngine());
             timestampChecker.checkCommit(getViewKey(), committed, scheduler.getWallNanos());
             requestChecker.checkCommit(committed);

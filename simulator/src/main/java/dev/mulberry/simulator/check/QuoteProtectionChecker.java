@@ -6,8 +6,6 @@ import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
-import dev.mulberry.protocol.PriceType;
-import dev.mulberry.protocol.Values;
 import dev.mulberry.simulator.check.TimestampChecker.ViewKey;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -37,7 +35,7 @@ final class QuoteProtectionChecker {
         intervalNanos = interval.toNanos();
     }
 
-    void checkCommit(ViewKey view, Event event, long shardTimeNanos) {
+    void checkCommit(ViewKey view, Event event, ShardEngine engine) {
         if (event.getType() == EventType.QUOTE_PROTECTION_TRIGGERED) {
             require(
                     event.getAccountId() == dealerId && totalValue >= maxValue * event.get(EventField.EPOCH),
@@ -48,7 +46,7 @@ final class QuoteProtectionChecker {
         } else if (event.getType() == EventType.ACCOUNT_WITHDRAWN && event.getAccountId() == dealerId) {
             fillsSinceWithdrawal.remove(view);
         } else if (event.getType() == EventType.FILL && event.getPostingAccountId() == dealerId) {
-            checkFill(view, event, shardTimeNanos);
+            checkFill(view, event, engine);
         }
     }
 
@@ -68,11 +66,13 @@ final class QuoteProtectionChecker {
                 : Optional.of("a site's shards have the trigger counts " + counts + ", reported=" + isReported);
     }
 
-    private void checkFill(ViewKey view, Event event, long shardTimeNanos) {
+    private void checkFill(ViewKey view, Event event, ShardEngine engine) {
+        long shardTimeNanos = engine.getShardTimeNanos();
         Deque<Fill> fills = fillsSinceWithdrawal.computeIfAbsent(view, _ -> new ArrayDeque<>());
         Fill fill = new Fill(
                 shardTimeNanos,
-                Values.computeValue(event.get(EventField.PRICE), event.get(EventField.QUANTITY), PriceType.UNIT),
+                engine.computeValue(
+                        event.getInstrumentId(), event.get(EventField.PRICE), event.get(EventField.QUANTITY)),
                 new RequestKey(event.getAccountId(), event.getRequestId()));
         long windowValue = fills.stream().mapToLong(Fill::value).sum();
         require(

@@ -136,7 +136,8 @@ final class LoadRun {
                 options.partition().count(),
                 clock.openInstant().toEpochMilli(),
                 mapping.getRequestIdOffset(),
-                mapping.getInstruments().stream().map(Instrument::shard).toList());
+                mapping.getInstruments().stream().map(Instrument::shard).toList(),
+                options.venueControls());
         return new RunRecord(
                 description,
                 schedule,

@@ -57,6 +57,15 @@ final class FillCheck {
             }
             fillsByOriginAndPosition.get(response.origin).put(response.position, fill);
             fills.add(fill);
+            if (orderIndex != RequestIndex.NOT_FOUND
+                    && postingIndex != RequestIndex.NOT_FOUND
+                    && context.record()
+                            .description()
+                            .toRelationships()
+                            .isBlocked(requests.getAccount(postingIndex), requests.getAccount(orderIndex))) {
+                context.addViolation(
+                        ViolationKind.BLOCKED_COUNTERPARTY, orderIndex, "its firm is blocked, but it has " + fill);
+            }
         } else if (fill.orderIndex != orderIndex
                 || fill.postingIndex != postingIndex
                 || fill.price != response.price

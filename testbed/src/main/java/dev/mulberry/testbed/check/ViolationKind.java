@@ -10,6 +10,8 @@ public enum ViolationKind {
     WRONG_PRICE,
     /** A FOK order filled partly, or a fill broke the order's or the posting's minimum. */
     MINIMUM_QUANTITY,
+    /** A dealer traded with a firm that it blocks. */
+    BLOCKED_COUNTERPARTY,
     /** One connection received a fill twice. */
     DUPLICATE_FILL,
     /** An accepted fill of a surviving site, or any confirmed fill, is missing from the history. */

@@ -22,11 +22,17 @@ public final class CentralBook {
     /** The postings on one side of an instrument, and the opposite orders that wait for them. */
     private record Market(BookSide postings, BookSide restingOrders) {}
 
+    private final Relationships relationships;
     private final FillListener listener;
     private final Int2ObjectHashMap<Market> markets = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<Long2ObjectHashMap<Entry>> openEntriesByAccount = new Int2ObjectHashMap<>();
 
     public CentralBook(FillListener listener) {
+        this(Relationships.ALL_ALLOWED, listener);
+    }
+
+    public CentralBook(Relationships relationships, FillListener listener) {
+        this.relationships = relationships;
         this.listener = listener;
     }
 
@@ -116,8 +122,9 @@ public final class CentralBook {
         Entry posting = postings.getFirst();
         while (posting != null && remaining > 0 && order.request.terms().acceptsPrice(posting.price)) {
             long quantity = Math.min(remaining, posting.getOpenQuantity());
-            if (quantity == posting.getOpenQuantity()
-                    || quantity >= posting.request.terms().minQuantity()) {
+            if ((quantity == posting.getOpenQuantity()
+                            || quantity >= posting.request.terms().minQuantity())
+                    && !relationships.isBlocked(posting.request.account(), order.request.account())) {
                 remaining -= quantity;
                 if (execute) {
                     fillPosting(order, posting, quantity);

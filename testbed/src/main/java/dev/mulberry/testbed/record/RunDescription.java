@@ -1,5 +1,6 @@
 package dev.mulberry.testbed.record;
 
+import dev.mulberry.testbed.market.Relationships;
 import java.util.List;
 
 /**
@@ -10,6 +11,7 @@ import java.util.List;
  * @param requestIdOffset added to each request id on the wire, so that a cluster with earlier traffic does not treat the
  *     run's requests as repeats; 0 if the history was empty
  * @param instrumentShards the shard of each instrument of the schedule
+ * @param venueControls whether the run had {@code --venue-controls}
  */
 public record RunDescription(
         String title,
@@ -18,7 +20,11 @@ public record RunDescription(
         int generatorCount,
         long openEpochMillis,
         long requestIdOffset,
-        List<Integer> instrumentShards) {
+        List<Integer> instrumentShards,
+        boolean venueControls) {
+    public Relationships toRelationships() {
+        return Relationships.of(venueControls);
+    }
 
     /** Returns whether reports may name requests from before the run. */
     public boolean mayHaveEarlierRequests() {

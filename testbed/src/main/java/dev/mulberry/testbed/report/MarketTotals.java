@@ -6,6 +6,7 @@ import dev.mulberry.protocol.TimeInForce;
 import dev.mulberry.testbed.check.Outcomes;
 import dev.mulberry.testbed.market.Action;
 import dev.mulberry.testbed.market.CentralBook;
+import dev.mulberry.testbed.market.Relationships;
 import dev.mulberry.testbed.record.RequestTable;
 import java.util.EnumMap;
 import java.util.List;
@@ -49,6 +50,7 @@ final class MarketTotals {
     }
 
     private final RequestTable requests;
+    private final Relationships relationships;
     private final Outcomes outcomes;
     private final int hotInstrument;
     private final long[] centralQuantities;
@@ -56,7 +58,13 @@ final class MarketTotals {
     private final double[] centralNotionals;
     private final List<ShardTotals> shards;
 
-    MarketTotals(RequestTable requests, Outcomes outcomes, List<IntArrayList> requestsByShard, int hotInstrument) {
+    MarketTotals(
+            RequestTable requests,
+            Relationships relationships,
+            Outcomes outcomes,
+            List<IntArrayList> requestsByShard,
+            int hotInstrument) {
+        this.relationships = relationships;
         this.requests = requests;
         this.outcomes = outcomes;
         this.hotInstrument = hotInstrument;
@@ -112,7 +120,7 @@ final class MarketTotals {
         private long lastOrderAnswerNanos;
 
         ShardTotals(IntArrayList requestIndexes) {
-            CentralBook book = new CentralBook((orderIndex, price, quantity) -> {
+            CentralBook book = new CentralBook(relationships, (orderIndex, price, quantity) -> {
                 centralQuantities[orderIndex] += quantity;
                 centralFillCounts[orderIndex]++;
                 centralNotionals[orderIndex] += (double) price * quantity;

@@ -55,7 +55,11 @@ final class ReportBuilder {
                 CompletableFuture.supplyAsync(new StallFinder(record, result)::findLongestStall);
         hotInstrument = record.schedule().findHotInstrument();
         totals = new MarketTotals(
-                record.schedule().requests(), result.outcomes(), result.requestsByShard(), hotInstrument);
+                record.schedule().requests(),
+                record.description().toRelationships(),
+                result.outcomes(),
+                result.requestsByShard(),
+                hotInstrument);
         latencies = new LatencyReport(record, result.outcomes());
         tail = new TailReport(record, result.outcomes(), latencies);
         stall = longestStall.join();

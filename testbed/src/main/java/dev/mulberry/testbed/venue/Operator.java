@@ -2,11 +2,13 @@ package dev.mulberry.testbed.venue;
 
 import dev.mulberry.client.MulberryClient;
 import dev.mulberry.client.Session;
+import dev.mulberry.client.model.AccountDefinition;
 import dev.mulberry.client.session.SessionOptions;
 import dev.mulberry.server.config.ClusterConfiguration;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** An operator session at each site, on threads that carry no measured traffic. Thread-safe. */
 public final class Operator implements AutoCloseable {
@@ -44,6 +46,11 @@ public final class Operator implements AutoCloseable {
 
     public Session getSession(int site) {
         return sessions.get(site);
+    }
+
+    /** Opens a session of {@code account} at the first site, which the caller closes. */
+    CompletableFuture<Session> connectAccount(AccountDefinition account) {
+        return client.connect(configuration.getClientAddresses(0), SessionOptions.of(account.name(), account.secret()));
     }
 
     /** Opens an additional session, which the caller closes. */

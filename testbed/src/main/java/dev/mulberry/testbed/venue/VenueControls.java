@@ -1,6 +1,7 @@
 package dev.mulberry.testbed.venue;
 
 import dev.mulberry.client.model.AccountDefinition;
+import dev.mulberry.client.model.CounterpartyDefinition;
 import dev.mulberry.client.model.InstrumentDefinition;
 import dev.mulberry.client.model.RiskDefinition;
 import dev.mulberry.protocol.AccountRole;
@@ -8,6 +9,7 @@ import dev.mulberry.protocol.PriceType;
 import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Values;
 import dev.mulberry.testbed.market.Action;
+import dev.mulberry.testbed.market.Relationships;
 import dev.mulberry.testbed.record.RequestTable;
 import dev.mulberry.testbed.record.Schedule;
 import java.util.List;
@@ -15,9 +17,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
-/** The controls of {@code bench --venue-controls}. Every request is checked against them and none is refused, so a run shows their cost. */
+/** The controls of {@code bench --venue-controls}. Every request is checked against them, and only the {@link Relationships} have an effect, so a run shows their cost. */
 final class VenueControls {
-    private static final int TRADERS_PER_FIRM = 20;
 
     /** A run is only a small part of a firm's trading day. */
     private static final int RUNS_PER_DAILY_LIMIT = 50;
@@ -77,8 +78,31 @@ final class VenueControls {
                 .toList();
     }
 
+    List<CounterpartyDefinition> defineBlocks() {
+        int[] traders = streamAccounts(AccountRole.TRADER).toArray();
+        return streamAccounts(AccountRole.DEALER)
+                .boxed()
+                .flatMap(dealer -> IntStream.of(traders)
+                        .filter(trader -> Relationships.SOME_BLOCKED.isBlocked(dealer, trader))
+                        .mapToObj(trader -> new CounterpartyDefinition(
+                                accounts.get(dealer).firm(),
+                                accounts.get(trader).firm(),
+                                /* allowed= */ false)))
+                .distinct()
+                .toList();
+    }
+
+    List<AccountDefinition> listDealers() {
+        return streamAccounts(AccountRole.DEALER).mapToObj(accounts::get).toList();
+    }
+
+    private IntStream streamAccounts(AccountRole role) {
+        return IntStream.range(0, accounts.size())
+                .filter(index -> accounts.get(index).role() == role);
+    }
+
     private static AccountDefinition assignFirm(AccountDefinition account, int index) {
         return account.withFirm(
-                account.role() == AccountRole.DEALER ? "bank-" + index : "fund-" + index / TRADERS_PER_FIRM);
+                account.role() == AccountRole.DEALER ? "bank-" + index : "fund-" + Relationships.getClientFirm(index));
     }
 }

@@ -4,9 +4,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.mulberry.client.Administration;
 import dev.mulberry.client.Session;
+import dev.mulberry.client.model.AccountDefinition;
+import dev.mulberry.client.model.ControlChange;
+import dev.mulberry.client.model.CounterpartyDefinition;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.protocol.Values;
 import dev.mulberry.testbed.record.Schedule;
 import java.io.IOException;
 import java.time.Duration;
@@ -16,11 +20,14 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 
 /** Creates a run's accounts and instruments and sets its quota policy. Every step is idempotent. */
 public final class VenueProvisioner {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
+
+    private static final int CONCURRENT_DEALER_COUNT = 20;
 
     private final Operator operator;
     private final Session session;
@@ -49,6 +56,22 @@ public final class VenueProvisioner {
         if (!dailyLimits.isEmpty()) {
             runWithRetries(() -> session.runOperatorCommand("firms.limit", dailyLimits));
         }
+        List<CounterpartyDefinition> blocks = controls.defineBlocks();
+        runWithRetries(() -> administration.loadCounterparties(blocks));
+        for (List<AccountDefinition> dealers : controls.listDealers().stream()
+                .gather(Gatherers.windowFixed(CONCURRENT_DEALER_COUNT))
+                .toList()) {
+            runWithRetries(() -> CompletableFuture.allOf(
+                    dealers.stream().map(this::protectDealer).toArray(CompletableFuture<?>[]::new)));
+        }
+    }
+
+    /** The dealer's fills are counted, and never reach the limit. */
+    private CompletableFuture<ControlChange> protectDealer(AccountDefinition dealer) {
+        return operator.connectAccount(dealer)
+                .thenCompose(dealerSession -> dealerSession
+                        .setQuoteProtection(Values.MAX_LIMIT, Duration.ofSeconds(1))
+                        .whenComplete((_, _) -> dealerSession.close()));
     }
 
     public void setPolicy(Map<String, String> settings) throws InterruptedException {
@@ -77,7 +100,7 @@ public final class VenueProvisioner {
         return names;
     }
 
-    private static void runWithRetries(Supplier<CompletableFuture<String>> command) throws InterruptedException {
+    private static void runWithRetries(Supplier<CompletableFuture<?>> command) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
         while (true) {
             try {

@@ -33,6 +33,12 @@ class CheckerTest {
     }
 
     @Test
+    void detectsTradeWithABlockedFirm() {
+        venue.enableVenueControls().addTrade(SITE_A, posting, 40);
+        assertViolations(ViolationKind.BLOCKED_COUNTERPARTY);
+    }
+
+    @Test
     void detectsOversellSummedOverSites() {
         venue.addTrade(SITE_A, posting, 60);
         venue.addTrade(SITE_B, posting, 41);

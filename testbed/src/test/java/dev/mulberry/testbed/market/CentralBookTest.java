@@ -75,6 +75,17 @@ class CentralBookTest {
         assertThat(fills).containsExactly("10@99", "10@100");
     }
 
+    @Test
+    void orderPassesOverADealerThatBlocksItsFirm() {
+        CentralBook restricted =
+                new CentralBook(Relationships.SOME_BLOCKED, (_, price, quantity) -> fills.add(quantity + "@" + price));
+        restricted.applyRequest(0, new Request(0, 0, /* account= */ 0, 1, 0, Terms.createPost(Side.SELL, 99, 10, 0)));
+        restricted.applyRequest(1, new Request(0, 0, 1, 1, 0, Terms.createPost(Side.SELL, 100, 10, 0)));
+        restricted.applyRequest(
+                2, new Request(0, 0, 2, 1, 0, Terms.createOrder(Side.BUY, TimeInForce.IOC, 100, 15, 0)));
+        assertThat(fills).containsExactly("10@100");
+    }
+
     private int postOffer(long price, long quantity, long minQuantity) {
         return applyTerms(Terms.createPost(Side.SELL, price, quantity, minQuantity));
     }

@@ -47,6 +47,7 @@ public final class RecordBuilder {
     public String symbol = "ACME";
 
     private final List<Request> requests = new ArrayList<>();
+    private boolean venueControls;
     private long nowNanos;
     private long eventCount;
 
@@ -147,9 +148,15 @@ public final class RecordBuilder {
                 null,
                 null);
         return new RunRecord(
-                new RunDescription("scripted", 3, 1, generatorCount, 0, 0, List.of(0)),
+                new RunDescription("scripted", 3, 1, generatorCount, 0, 0, List.of(0), venueControls),
                 new Schedule(ACCOUNTS, List.of(symbol), table, nowNanos + 1),
                 List.of(new GeneratorRecord(generatorIndex, List.of(log), verification, observations)));
+    }
+
+    /** Makes the record that of a run in which some dealers block some traders. */
+    public RecordBuilder enableVenueControls() {
+        venueControls = true;
+        return this;
     }
 
     private Request sendRequest(int site, int account, Terms terms) {
