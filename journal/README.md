@@ -89,6 +89,7 @@ describes its own time. The [manual](../README.md#documentation) describes today
 | [How long may a TLS key be used?](decisions/tls-key-limit.md) | A stream closes after 256 GiB | Yes |
 | [How does a gateway talk to a shard?](decisions/gateway-feed.md) | Through one ordered subscription, with no retransmission | Yes |
 | [How much of a loop may background work take?](decisions/background-share.md) | One slice of each iteration, and a third of the time | Yes |
+| [How does a close end ten million postings?](decisions/close-without-pending-cancels.md) | The close is the pending cancel of all, and each home logs one event per posting | Yes |
 | [When does a confirmation wait?](decisions/confirmation-delay.md) | At a high read rate, for its trader's next answer | Yes |
 | [How fast are reads?](decisions/gateway-reads.md) | Each is timed at two sizes; bulk history is the slowest | Yes |
 | [Can one account delay another?](decisions/account-fairness.md) | The account with the least work is served first | Yes |
@@ -126,3 +127,4 @@ describes its own time. The [manual](../README.md#documentation) describes today
 - [Scaling out on VMs](measurements/scale-out.md)
 - [Where the time goes, and how much of it is the host's](measurements/where-the-time-goes.md)
 - [What the tail at the peak is made of](measurements/tail-latency.md)
+- [The harder target: a million instruments and ten million postings](measurements/harder-target.md)

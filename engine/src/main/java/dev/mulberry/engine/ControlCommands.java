@@ -169,7 +169,7 @@ final class ControlCommands {
             controls.getUnloggedHalts().addChange(instrumentId);
         }
         if (!halted) {
-            scheduler.restartScans();
+            scheduler.reviewResumedBooks(instrumentId);
         }
     }
 

@@ -60,6 +60,11 @@ final class EntryProcessor {
     private static final int SHARED_ACKNOWLEDGEMENT_RULES_VERSION = 2;
     private static final int MIN_SCAN_STEPS = 128;
     private static final int MIN_STEPS_PER_KIND = 32;
+    private static final long MAX_PARKING_DELAY_NANOS = 100 * ShardClock.NANOS_PER_MILLI;
+
+    /** At the peak, the entries of the orders thus keep up with parking, however small the background share is. */
+    private static final int MAX_DEFERRED_PARKING_STEPS = 2;
+
     private static final StepKind[] STEP_KINDS = StepKind.values();
     private static final int HEADER_BYTES = MessageHeaderDecoder.ENCODED_LENGTH;
 
@@ -161,7 +166,12 @@ final class EntryProcessor {
         runSteps();
         for (StepKind kind : STEP_KINDS) {
             budget.ensureSteps(MIN_STEPS_PER_KIND);
-            while (!budget.isExhausted() && orderProcessor.getDueNanos(kind) <= nowNanos) {
+            int stepLimit = areScansDeferred && kind == StepKind.PARKING && isParkingOverdue()
+                    ? MAX_DEFERRED_PARKING_STEPS
+                    : Integer.MAX_VALUE;
+            for (int count = 0;
+                    count < stepLimit && !budget.isExhausted() && orderProcessor.getDueNanos(kind) <= nowNanos;
+                    count++) {
                 budget.spendSteps(orderProcessor.runStep(kind));
             }
         }
@@ -174,12 +184,20 @@ final class EntryProcessor {
 
     boolean hasDueScan() {
         long nowNanos = state.clock().getShardTimeNanos();
-        return idleUntilNanos <= nowNanos && isInService() && scheduler.getNextScanNanos() <= nowNanos;
+        return idleUntilNanos <= nowNanos
+                && isInService()
+                && (scheduler.getNextScanNanos() <= nowNanos || isParkingOverdue());
+    }
+
+    /** After a large load, restart or fence, every book is due at once, and parking is a scan. A due time of 0 is the search for blocks. */
+    private boolean isParkingOverdue() {
+        long dueNanos = orderProcessor.getDueNanos(StepKind.PARKING);
+        return dueNanos > 0 && dueNanos < state.clock().getShardTimeNanos() - MAX_PARKING_DELAY_NANOS;
     }
 
     long getNextDeadlineNanosWithoutScans() {
         return isInService()
-                ? Math.max(state.clock().getShardTimeNanos(), computeStepDueNanos())
+                ? Math.max(state.clock().getShardTimeNanos(), computeStepDueNanos(!isParkingOverdue()))
                 : ShardEngine.NO_DEADLINE;
     }
 
@@ -189,14 +207,20 @@ final class EntryProcessor {
 
     /** Returns the shard time, possibly past, from which {@link #runDueWork} or {@link #runBackgroundWork} has work. */
     private long computeDueNanos() {
-        return isInService() ? Math.min(computeStepDueNanos(), scheduler.getNextScanNanos()) : ShardEngine.NO_DEADLINE;
+        return isInService()
+                ? Math.min(computeStepDueNanos(/* includesParking= */ true), scheduler.getNextScanNanos())
+                : ShardEngine.NO_DEADLINE;
     }
 
-    private long computeStepDueNanos() {
+    private long computeStepDueNanos(boolean includesParking) {
         if (siteEvents.hasDueEvent() || intake.hasDeferredCancel() || scheduler.hasUrgentWork()) {
             return 0;
         }
-        return Math.min(orderProcessor.getNextDeadlineNanos(), orderProcessor.getNextBackgroundNanos());
+        return Math.min(
+                orderProcessor.getNextDeadlineNanos(),
+                includesParking
+                        ? orderProcessor.getNextBackgroundNanos()
+                        : orderProcessor.getDueNanos(StepKind.UNFINISHED_REVIEW));
     }
 
     private void beginEntry(DirectBuffer entry, int offset, int length) {

@@ -56,6 +56,7 @@ final class TestSite implements EngineListener {
     long maxEntryRowCount;
 
     boolean stamping = true;
+    boolean defersScans;
 
     /** Whether an unstamped entry has reference time. */
     boolean hasReferenceTime;
@@ -126,6 +127,7 @@ final class TestSite implements EngineListener {
                 stamping ? START_WALL_NANOS + nowNanos + clockOffsetNanos : HybridTimestamp.UNSTAMPED,
                 nowNanos,
                 verified);
+        entry.setScansDeferred(defersScans);
         if (hasReferenceTime) {
             entry.setReferenceTime(START_WALL_NANOS + nowNanos + clockOffsetNanos, 0, /* newLeadership= */ false);
         }

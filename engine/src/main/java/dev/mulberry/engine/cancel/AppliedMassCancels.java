@@ -155,6 +155,15 @@ public final class AppliedMassCancels implements Withdrawals.ScopeAttachment {
         return slot == NO_ROW ? findMissingOverflowId(row, site) : slots.getRequestId(slot);
     }
 
+    /** Returns the set of sites that are known to have every mass cancel of {@code scope}. Like {@link #findMissingId}, it is no query. */
+    int findSitesWithAll(int scope) {
+        int sites = Sites.EMPTY_SET;
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            sites |= findMissingId(scope, site) == NO_MASS_CANCEL ? Sites.toSet(site) : Sites.EMPTY_SET;
+        }
+        return sites;
+    }
+
     /** Returns whether the log of {@code site} has a copy of {@code requestId}, which a slot must have to count. */
     boolean hasLoggedCopy(int scope, int site, long requestId) {
         int slot = slots.findById(scope, requestId);

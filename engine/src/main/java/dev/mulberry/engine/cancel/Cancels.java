@@ -130,9 +130,14 @@ public final class Cancels {
     }
 
     public void cancelPosting(Request cancel, int posting) {
+        cancelPosting(cancel, posting, Sites.EMPTY_SET);
+    }
+
+    /** @param stoppedSites the set of other sites whose logs already show that they neither fill nor move the posting */
+    void cancelPosting(Request cancel, int posting, int stoppedSites) {
         escrow.applyTransitions(posting);
         int postingSite = postings.getPostingSite(posting);
-        if (findAwaitedSites(posting, Sites.toSet(state.getLocalSite())) == Sites.EMPTY_SET
+        if (findAwaitedSites(posting, stoppedSites | Sites.toSet(state.getLocalSite())) == Sites.EMPTY_SET
                 && !escrow.hasUndecidedMove(posting)) {
             inDoubtReporter.accept(posting);
             logCancelled(cancel, postingSite, escrow.getFilled(posting), Reason.NONE);

@@ -3,6 +3,7 @@ package dev.mulberry.engine.cancel;
 import static dev.mulberry.engine.cancel.AppliedMassCancels.NO_MASS_CANCEL;
 import static dev.mulberry.engine.cancel.AppliedMassCancels.NO_SENDER;
 import static dev.mulberry.protocol.Protocol.ALL_INSTRUMENTS;
+import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
 import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.event.Event;
@@ -171,6 +172,14 @@ public final class MassCancels {
         } else {
             applied.addMassCancel(scope, origin, copy.requestId, copy.senderId);
             scopes.raiseWatermarksToLogEnds(scope, origin == state.getLocalSite(), toCancelId(copy.requestId));
+            if (copy.accountId == Withdrawals.ALL_ACCOUNTS) {
+                for (int site = 0; site < MAX_SITE_COUNT; site++) {
+                    state.withdrawals()
+                            .getCloseWatermarks()
+                            .raiseWatermark(site, state.logs().getLastTimestamp(site));
+                }
+                sweep.postponePostingScan();
+            }
             sweep.startSweep(copy.accountId);
         }
         if (!ids.containsId(copy.accountId, copy.requestId, copy.instrumentId)) {
@@ -193,6 +202,9 @@ public final class MassCancels {
         if (requestId != NO_MASS_CANCEL) {
             boolean isLocal = applied.hasLoggedCopy(scope, state.getLocalSite(), requestId);
             scopes.raiseWatermark(scope, origin, posted.getTimestamp(), isLocal, toCancelId(requestId));
+            if (scopes.getAccountId(scope) == Withdrawals.ALL_ACCOUNTS) {
+                state.withdrawals().getCloseWatermarks().raiseWatermark(origin, posted.getTimestamp());
+            }
             sweep.startSweep(posted.getAccountId());
         }
     }

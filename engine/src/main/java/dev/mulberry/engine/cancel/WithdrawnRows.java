@@ -13,13 +13,16 @@ import dev.mulberry.engine.legacy.HeldPostings;
 import dev.mulberry.engine.matching.Order;
 import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.site.ShardClock;
+import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.RowQueue;
+import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 
 /**
  * Ends withdrawn postings and orders. A posting is cancelled by its home and by the site that accepted the mass cancel. Any other
  * site only takes it out of its book, so that the dealer gets no third set of reports, unless no cancel arrives in time.
+ * After a close, only the home cancels, once it is known to have the close. It needs no pending cancel for the sites that have it too.
  */
 public final class WithdrawnRows {
     private static final int ACCOUNT_RULES_VERSION = 5;
@@ -43,6 +46,7 @@ public final class WithdrawnRows {
     private final WaitingOrders orders;
     private final EventLog log;
     private final Cancels cancels;
+    private final AppliedMassCancels appliedMassCancels;
     private final HeldPostings heldPostings;
 
     /** The postings that another site is expected to cancel, by deadline. */
@@ -51,7 +55,13 @@ public final class WithdrawnRows {
     private final Request cancel = new Request();
     private final Order order = new Order();
 
-    public WithdrawnRows(ShardState state, EventLog log, WaitingOrders orders, Cancels cancels) {
+    public WithdrawnRows(
+            ShardState state,
+            EventLog log,
+            WaitingOrders orders,
+            Cancels cancels,
+            AppliedMassCancels appliedMassCancels) {
+        this.appliedMassCancels = appliedMassCancels;
         this.state = state;
         withdrawals = state.withdrawals();
         postings = state.postings();
@@ -85,12 +95,28 @@ public final class WithdrawnRows {
         int scope = withdrawals.findPostingScope(posting, /* onlyIfAcceptedHere= */ false);
         long massCancelId =
                 scope == NO_ROW ? 0 : withdrawals.getScopes().getCancelId(scope, postings.getPostingSite(posting));
-        if (postings.getHome(posting) == state.getLocalSite()
+        int closedSites = findClosedSites(posting);
+        if (postings.getHome(posting) != state.getLocalSite()
+                && Sites.contains(closedSites, postings.getHome(posting))) {
+            state.escrow().withdrawPosting(posting);
+        } else if (postings.getHome(posting) == state.getLocalSite()
                 || withdrawals.findPostingScope(posting, /* onlyIfAcceptedHere= */ true) != NO_ROW) {
             cancelPosting(posting, massCancelId);
         } else {
             stopPosting(posting, massCancelId);
         }
+    }
+
+    /** Cancels {@code posting} and returns true if a close has left that to its home, which this site has become since. */
+    public boolean cancelIfInherited(int posting) {
+        boolean isInherited = postings.hasAnyFlag(posting, Postings.FLAG_WITHDRAWN)
+                && !postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED)
+                && postings.getHome(posting) == state.getLocalSite()
+                && withdrawals.getCloseWatermarks().coversPosting(posting);
+        if (isInherited) {
+            cancelPosting(posting, /* massCancelId= */ 0);
+        }
+        return isInherited;
     }
 
     /** Takes {@code posting} out of its book, and cancels it under {@code cancelId} unless another site's cancel arrives in time. */
@@ -172,6 +198,14 @@ public final class WithdrawnRows {
                 massCancelId,
                 postings.getInstrumentId(posting),
                 postings.getRequestId(posting));
-        cancels.cancelPosting(cancel, posting);
+        cancels.cancelPosting(cancel, posting, findClosedSites(posting));
+    }
+
+    /** Returns the set of sites at which a close is known to have ended {@code posting}. */
+    private int findClosedSites(int posting) {
+        return withdrawals.getCloseWatermarks().coversPosting(posting)
+                ? appliedMassCancels.findSitesWithAll(
+                        withdrawals.getScopes().findScope(Withdrawals.ALL_ACCOUNTS, Protocol.ALL_INSTRUMENTS))
+                : Sites.EMPTY_SET;
     }
 }

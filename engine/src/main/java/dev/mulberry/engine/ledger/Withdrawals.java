@@ -44,6 +44,7 @@ public final class Withdrawals {
     private final int retainedScopeCount;
     private final RowScan evictionScan;
     private final EvictedCutoffs evictedCutoffs;
+    private final CloseWatermarks closeWatermarks;
 
     /** The accounts that may have withdrawn rows. */
     private final IntMap unsweptAccounts;
@@ -63,6 +64,11 @@ public final class Withdrawals {
         store.addMergedTable("withdrawals.postedTimestamps", postings.getTable(), Postings.POSTED_TIMESTAMP, 1);
         unsweptAccounts = new IntMap(store, "withdrawals.unsweptAccounts");
         closeCutoff = store.createScalar("withdrawals.closeCutoff");
+        closeWatermarks = new CloseWatermarks(store, postings);
+    }
+
+    public CloseWatermarks getCloseWatermarks() {
+        return closeWatermarks;
     }
 
     public CancelScopes getScopes() {

@@ -186,6 +186,10 @@ public final class QuotaMover {
         private final int[] itemPostings = new int[Event.MAX_ITEM_COUNT];
 
         long addItem(EventType type, int posting, int recipient, long proposedQuantity) {
+            // The home may already have closed the posting, which no move may follow.
+            if (state.withdrawals().getCloseWatermarks().coversPosting(posting)) {
+                return 0;
+            }
             int instrumentId = postings.getInstrumentId(posting);
             int site = type == EventType.PARK ? 0 : recipient;
             if (event.getType() != type

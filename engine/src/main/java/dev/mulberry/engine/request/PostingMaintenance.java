@@ -96,7 +96,9 @@ final class PostingMaintenance {
             suspensions.logChange(posting, isHeldAtHome);
         }
         if (postings.hasAnyFlag(posting, Postings.FLAG_FROZEN)) {
-            releaseFrozenQuota(posting);
+            if (!state.withdrawals().getCloseWatermarks().coversPosting(posting)) {
+                releaseFrozenQuota(posting);
+            }
         } else if (isHome && escrow.getRemaining(posting) == 0) {
             log.append(beginEvent(EventType.POSTING_CLOSED, posting)
                     .set(EventField.FILLED_QUANTITY, escrow.getFilled(posting)));

@@ -35,6 +35,7 @@ import dev.mulberry.engine.state.RowPool;
 import dev.mulberry.engine.state.RowScan;
 import dev.mulberry.engine.state.WorkSignal;
 import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Side;
 import java.util.function.IntConsumer;
 
 /**
@@ -43,6 +44,7 @@ import java.util.function.IntConsumer;
  */
 public final class RequestScheduler {
     private static final long ROWS_PER_EVICTED_REQUEST = 3;
+    private static final int TARGETED_RESUME_RULES_VERSION = 6;
 
     private final ShardState state;
     private final Postings postings;
@@ -88,7 +90,8 @@ public final class RequestScheduler {
         maintenance = new PostingMaintenance(state, log, mover);
         cancels = new Cancels(state, log, orders, maintenance::reportInDoubtQuota, this::targetsRemoteOrder);
         rules3MassCancels = new Rules3MassCancels(state, log, orders, cancels);
-        withdrawnRows = new WithdrawnRows(state, log, orders, cancels);
+        appliedMassCancels = new AppliedMassCancels(state);
+        withdrawnRows = new WithdrawnRows(state, log, orders, cancels, appliedMassCancels);
         amends = new Amends(state, log, maintenance, withdrawnRows);
         sweep = new WithdrawalSweep(state, orders, withdrawnRows);
         state.store().addScalar("lifecycle.sweptLast", () -> sweptLast, value -> sweptLast = value);
@@ -99,7 +102,6 @@ public final class RequestScheduler {
                 .getQuoteProtections()
                 .setWithdrawer(accountId -> accountWithdrawals.withdrawAccount(
                         withdrawal.reset(accountId, MassCancels.UNSOLICITED, Protocol.ALL_INSTRUMENTS, 0)));
-        appliedMassCancels = new AppliedMassCancels(state);
         state.withdrawals().addAttachment(appliedMassCancels);
         MassCancelIds ids = new MassCancelIds(state);
         rules5MassCancels = new Rules5MassCancels(
@@ -244,6 +246,17 @@ public final class RequestScheduler {
         if (orders.getCount() > 0) {
             state.controls().requireBookReviews();
             bookScan.restart();
+        }
+    }
+
+    /** Has the waiting orders of an instrument, or of all, matched again after a halt. */
+    public void reviewResumedBooks(int instrumentId) {
+        if (instrumentId == Protocol.ALL_INSTRUMENTS
+                || state.controls().getRulesVersion() < TARGETED_RESUME_RULES_VERSION) {
+            restartScans();
+        } else {
+            state.books().markReplenished(state.books().findBook(instrumentId, Side.BUY));
+            state.books().markReplenished(state.books().findBook(instrumentId, Side.SELL));
         }
     }
 
@@ -490,7 +503,7 @@ public final class RequestScheduler {
                     postings.getInstrumentId(posting),
                     postings.getRequestId(posting));
             cancels.cancelPosting(request, posting);
-        } else {
+        } else if (!withdrawnRows.cancelIfInherited(posting)) {
             maintenance.reviewPosting(posting);
         }
     }

@@ -31,6 +31,7 @@ public final class BackgroundScheduler {
 
     private final FairScheduler scheduler = new FairScheduler();
     private final WorkBudget budget = scheduler.getBudget();
+    private final EngineSpeed engineSpeed = new EngineSpeed();
     private final TimeSource timeSource;
 
     /** The time by which the share has paid for all work so far. No job starts before it. */
@@ -47,6 +48,10 @@ public final class BackgroundScheduler {
 
     public BackgroundScheduler(TimeSource timeSource) {
         this.timeSource = timeSource;
+    }
+
+    public EngineSpeed getEngineSpeed() {
+        return engineSpeed;
     }
 
     public boolean hasJobs() {

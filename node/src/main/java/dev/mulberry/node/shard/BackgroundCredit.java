@@ -1,5 +1,6 @@
 package dev.mulberry.node.shard;
 
+import dev.mulberry.engine.state.WorkBudget;
 import dev.mulberry.node.runtime.BackgroundScheduler;
 import dev.mulberry.node.runtime.BackgroundWork;
 
@@ -13,6 +14,9 @@ import dev.mulberry.node.runtime.BackgroundWork;
 public final class BackgroundCredit {
     /** One slice of the scheduler. */
     public static final long GRANT_ROWS = BackgroundScheduler.SLICE_NANOS / BackgroundScheduler.NANOS_PER_ROW;
+
+    /** The cost of a command or an imported event, besides the rows that the engine counts. */
+    public static final int ROWS_PER_INPUT = WorkBudget.ROWS_PER_STEP + WorkBudget.ROWS_PER_EVENT;
 
     private static final int MAX_UNAPPLIED_GRANT_COUNT = 4;
 
@@ -57,7 +61,13 @@ public final class BackgroundCredit {
 
     private void grantCredit() {
         double pressure = shard.getLoopContext().getBusyPressure();
-        shard.getBackgroundScheduler().spendRows(BackgroundWork.computeCost(GRANT_ROWS - balanceRows, pressure));
+        BackgroundScheduler scheduler = shard.getBackgroundScheduler();
+        long costRows = BackgroundWork.computeCost(GRANT_ROWS - balanceRows, pressure);
+        // An export only copies events, so its cost does not follow the engine's.
+        scheduler.spendRows(
+                work == BackgroundWork.BACKLOG_EXPORT
+                        ? costRows
+                        : scheduler.getEngineSpeed().scaleRows(costRows));
         balanceRows = GRANT_ROWS;
         isGrantPending = false;
         grantListener.run();

@@ -1,5 +1,6 @@
 package dev.mulberry.node.shard;
 
+import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.event.Event;
@@ -36,6 +37,9 @@ import org.agrona.DirectBuffer;
 final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListener {
     private static final long LEADER_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** Background work comes in entries of at least this size, or in empty ones. Others are not worth a reading of the clock. */
+    private static final int MIN_TIMED_ENTRY_BYTES = 2048;
+
     private final int shardId;
     private final NodeContext node;
     private final LoopContext loop;
@@ -51,6 +55,7 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     private ShardEngine engine;
 
     private long confirmedIndex;
+    private long lastEntryRowCount;
     private long nextLeaderPollNanos;
 
     ShardReplica(
@@ -92,7 +97,15 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
 
     @Override
     public void apply(DirectBuffer entry, int offset, int length) {
-        engine.apply(entry, offset, length);
+        if (isLeader() && (length >= MIN_TIMED_ENTRY_BYTES || length <= EntryWriter.HEADER_BYTES)) {
+            long startNanos = loop.getTimeSource().getMonotonicNanos();
+            engine.apply(entry, offset, length);
+            backgroundScheduler
+                    .getEngineSpeed()
+                    .recordEntry(lastEntryRowCount, loop.getTimeSource().getMonotonicNanos() - startNanos);
+        } else {
+            engine.apply(entry, offset, length);
+        }
         upgradeCheckpoint.onEntryApplied(engine);
         if (isLeader()) {
             proposer.onEntryApplied(length);
@@ -234,6 +247,7 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
 
     @Override
     public void onEntryWork(int inputCount, long rowCount) {
+        lastEntryRowCount = rowCount + (long) inputCount * BackgroundCredit.ROWS_PER_INPUT;
         for (ShardService service : engineListeners) {
             service.onEntryWork(inputCount, rowCount);
         }

@@ -1,6 +1,5 @@
 package dev.mulberry.node.shipping;
 
-import dev.mulberry.engine.state.WorkBudget;
 import dev.mulberry.node.runtime.BackgroundWork;
 import dev.mulberry.node.shard.BackgroundCredit;
 import dev.mulberry.node.shard.Shard;
@@ -8,7 +7,6 @@ import java.util.function.BooleanSupplier;
 
 /** Gives the backlogs of one shard the loop's background share, behind the early cancels that may name their postings. */
 final class BacklogAdmission {
-    private static final int ROWS_PER_EVENT = WorkBudget.ROWS_PER_STEP + WorkBudget.ROWS_PER_EVENT;
 
     private final CatchUpSpeed speed = new CatchUpSpeed();
     private final BackgroundCredit credit;
@@ -36,7 +34,7 @@ final class BacklogAdmission {
             speed.beginWait(nowNanos);
             return false;
         }
-        credit.spendRows(ROWS_PER_EVENT);
+        credit.spendRows(BackgroundCredit.ROWS_PER_INPUT);
         return true;
     }
 }

@@ -1,0 +1,17 @@
+# The harder target
+
+`ScaleBenchmark` takes three sites of one node through a trading day and through a cut; [docs/performance.md](../../docs/performance.md#ten-million-postings) has the command and the current figures.
+All nodes, the link emulator and the clients shared four virtual CPUs of a host that ran other builds and loads, and the nodes had no warm-up. One run each.
+
+## What the first runs showed
+
+| Run | Observation | Change |
+|---|---|---|
+| 1 million postings, close | The slowest order took 1.4 s | A grant cost 80 ns per row, which a row with cache misses on shared CPUs exceeds. The busy share then switched between its extremes every 80 ms (inferred, not traced). `EngineSpeed` now scales the cost by the measured time of large entries |
+| 1 million cancels in a cut of 40 s, heal | No refusal, but cancels of up to 1.9 s in the first seconds, and a p99 of 100 to 300 ms throughout | The same |
+| 10 million postings, with that change | 15 s after the load, the median order took 230 to 450 ms. Stack samples after the restart showed parking | Parking follows a deadline, so it was no scan, and took all that each entry left. Once it is 100 ms late it now counts as one |
+
+Deferring late parking altogether was rejected on paper. After one stall at the peak it would have had a 24th of the loop, and stayed behind until the peak ended. An entry that defers
+scans therefore still reviews two books.
+
+In that run with 10 million postings, the load took 287 s, the restart 98 s and the close 144 s. During the close no order was refused, and the slowest cancel took 758 ms.
