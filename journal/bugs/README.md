@@ -278,6 +278,7 @@
 - [The resend of a filled order was reported as rejected](requests/rejected-resend.md)
 - [The repeat of a filled order was refused after a rule changed](requests/repeat-after-rule-change.md)
 - [One account's requests filled the request tables](requests/request-table-flood.md)
+- [A resend from a token that is ahead of its site got no outcome](requests/resend-from-later-token.md)
 - [The resend of a cancelled or resting order never completed](requests/resend-never-completes.md)
 - [A resend completed without its earlier fills](requests/resend-omits-fills.md)
 - [A replacement site answered a resent request differently](requests/resend-to-replacement.md)

@@ -14,7 +14,7 @@ With the fix, 651bbd02, the eleven other seeds pass too. The audit at the peak a
 
 - **Seed 21000088 still fails at 2a903330.** The engine completed a forwarded amend within 120 ms. A second process resent it twice during later faults, and was
   answered `AMEND_PENDING` both times. The trace has only one final outcome for the two. It is not known whether the library, the feed or the checker is at fault.
-  At 2a903330 the failure names a lagging replica instead, which may only be the first obstacle at the moment of the timeout.
+  At 2a903330 the failure names a lagging replica instead, which may only be the first obstacle at the moment of the timeout. [It was traced later](../bugs/requests/resend-from-later-token.md).
 - **Seed 21001196** got `HISTORY_EXPIRED` for a digest at 8225b8c9. It passes at 2a903330, but any change of the engine changes what a seed does.
 - A new cluster of real nodes can have events before its first request, so `bench --config` raises its request ids there. The events were not identified.
 

@@ -76,6 +76,12 @@ final class OpenRequests {
         return cancelsById.get(requestId);
     }
 
+    @Nullable
+    Amend findAmend(long requestId) {
+        Waiting waiting = waitingById.get(requestId);
+        return waiting != null && waiting.request instanceof Amend amend ? amend : null;
+    }
+
     boolean hasCancelSubmittedAfter(long timeNanos) {
         return newestCancelNanos > timeNanos;
     }

@@ -1,5 +1,6 @@
 package dev.mulberry.client.session;
 
+import dev.mulberry.client.model.Amend;
 import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.MassCancel;
@@ -256,14 +257,21 @@ final class PendingRequests {
         return request instanceof Cancel cancel ? cancel : null;
     }
 
-    /** Ends the accepted cancel of which {@code report} is the final one, and returns whether there was one. */
-    boolean endAcceptedCancel(ExecutionReportDecoder report) {
-        Cancel cancel = findAcceptedCancel(report.requestId());
-        if (cancel == null || !report.flags().terminal() || !ReportMatcher.answersRequest(report, cancel, site)) {
+    /** Returns the amend with {@code requestId} if it has a report, but no final one. */
+    @Nullable
+    Amend findOpenAmend(long requestId) {
+        return openRequests.findAmend(requestId);
+    }
+
+    /** Ends the accepted cancel or open amend of which {@code report} is the final one, and returns whether there was one. */
+    boolean endAcceptedRequest(ExecutionReportDecoder report) {
+        Request cancel = findAcceptedCancel(report.requestId());
+        Request request = cancel != null ? cancel : findOpenAmend(report.requestId());
+        if (request == null || !report.flags().terminal() || !ReportMatcher.answersRequest(report, request, site)) {
             return false;
         }
-        openRequests.removeIfEnded(cancel.requestId(), report, site);
-        removeAnsweredRequest(cancel.requestId());
+        openRequests.removeIfEnded(request.requestId(), report, site);
+        removeAnsweredRequest(request.requestId());
         return true;
     }
 

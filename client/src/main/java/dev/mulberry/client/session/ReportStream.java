@@ -1,5 +1,6 @@
 package dev.mulberry.client.session;
 
+import dev.mulberry.client.model.Amend;
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.FillBust;
 import dev.mulberry.client.model.LogonDetails;
@@ -14,6 +15,7 @@ import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.StreamPositionsDecoder;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** Turns the gateway's at-least-once reports and confirmations into exactly-once listener calls. */
 final class ReportStream {
@@ -27,13 +29,21 @@ final class ReportStream {
     private final Cursors cursors;
     private final PendingRequests requests;
     private final SessionListener listener;
+    private final AmendOutcomeReader amendOutcomes;
 
-    ReportStream(SessionCodecs codecs, Cursors cursors, PendingRequests requests, SessionListener listener) {
+    ReportStream(
+            SessionCodecs codecs,
+            Cursors cursors,
+            PendingRequests requests,
+            SessionListener listener,
+            Consumer<Query<?>> querySender) {
         this.report = codecs.report;
         this.confirmation = codecs.confirmation;
         this.cursors = cursors;
         this.requests = requests;
         this.listener = listener;
+        amendOutcomes = new AmendOutcomeReader(
+                querySender, amend -> amend.equals(requests.findOpenAmend(amend.requestId())), this::onStatusReport);
     }
 
     void onReport(Frame frame, LogonDetails logon) {
@@ -53,7 +63,11 @@ final class ReportStream {
             cursors.addUnconfirmed(shard, origin, position);
         }
         if (repeated) {
+            Amend openAmend = requests.findOpenAmend(report.requestId());
             listener.onEncodedRepeatedAnswer(report);
+            if (openAmend != null) {
+                amendOutcomes.addAmend(openAmend);
+            }
         } else {
             listener.onEncodedReport(report);
         }
@@ -62,10 +76,10 @@ final class ReportStream {
         }
     }
 
-    /** Repeats a report from history if it ends an open cancel and the stream will not deliver it. */
-    void onStatusOfCancel(ExecutionReportDecoder statusReport) {
+    /** Repeats a report from history if it ends an open cancel or amend and the stream will not deliver it. */
+    void onStatusReport(ExecutionReportDecoder statusReport) {
         if (cursors.isDelivered(statusReport.shard(), statusReport.origin(), statusReport.position())
-                && requests.endAcceptedCancel(statusReport)) {
+                && requests.endAcceptedRequest(statusReport)) {
             listener.onEncodedRepeatedAnswer(statusReport);
         }
     }

@@ -138,7 +138,7 @@ public final class SessionCore {
                         nanoClock,
                         random),
                 listener);
-        this.reports = new ReportStream(codecs, cursors, requests, listener);
+        this.reports = new ReportStream(codecs, cursors, requests, listener, this::sendQuery);
         this.window = new ReportWindow(options.getReportWindowBytes());
         this.connectDeadlineNanos =
                 nanoClock.getAsLong() + options.getConnectTimeout().toNanos();
@@ -370,7 +370,7 @@ public final class SessionCore {
 
     private void readFinalReport(Cancel cancel) {
         Query<?> query = new RequestStatusQuery(
-                cancel.instrument(), cancel.requestId(), /* minTimestamp= */ 0, reports::onStatusOfCancel);
+                cancel.instrument(), cancel.requestId(), /* minTimestamp= */ 0, reports::onStatusReport);
         var unused = query.getResult().whenComplete((statusReports, failure) -> {
             if (failure != null && !closed) {
                 requests.retryAcceptedCancel(cancel);

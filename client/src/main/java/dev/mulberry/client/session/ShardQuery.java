@@ -2,6 +2,7 @@ package dev.mulberry.client.session;
 
 import dev.mulberry.client.model.Cursor;
 import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
 import java.util.Objects;
 import java.util.function.IntToLongFunction;
@@ -10,6 +11,7 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 /** A read of one shard. It carries the session's cursor and advances it, which keeps reads from going backwards. */
 abstract class ShardQuery<T> extends Query<T> {
     private final int shard;
+    private boolean awaitsStream;
 
     ShardQuery(int shard) {
         this.shard = Objects.checkIndex(shard, Protocol.MAX_SHARD_COUNT);
@@ -20,7 +22,15 @@ abstract class ShardQuery<T> extends Query<T> {
 
     @Override
     final void encodeQuery(long queryId, Cursors cursors, FrameWriter writer) {
-        writer.endFrame(encodeMessage(queryId, readCursor(origin -> cursors.getSeen(shard, origin)), writer));
+        Cursor required = readCursor(origin -> Math.max(
+                cursors.getSeen(shard, origin),
+                awaitsStream ? cursors.getDelivered(shard, origin) : LogPosition.START));
+        writer.endFrame(encodeMessage(queryId, required, writer));
+    }
+
+    /** Makes the site also wait for the events that the report stream has passed, which a token of another site can exceed. */
+    final void awaitStream() {
+        awaitsStream = true;
     }
 
     /** Records that the application is about to see the state at {@code positions}, and returns that cursor. */
