@@ -32,6 +32,20 @@ Replaying the history to the fill would need no bytes, but takes time in proport
 Threading the executor's real branch through to the fill would touch every matcher. `PriceEvidence` instead classifies the state at the fill, changes nothing and
 spends no budget. Its last cause, `QUOTA_UNOBTAINABLE`, is therefore a remainder: it does not say which forecast or earlier order was decisive.
 
+## Cost
+
+`EngineBenchmark`, with `EventLog.hasTrailers` as it is and returning false, alternately, on four CPUs of a host with a load average of 40 to 80. No request has a client text.
+
+| Round | Without trailers | With trailers |
+|---|---|---|
+| Market open: bytes for each event | 42 | 46 |
+| Market open: ns for each request, the median of each run's last three rounds | 1,747; 1,675; 1,767 | 1,832; 1,670; 1,689 |
+| Only orders: bytes for each event | 43 | 48 |
+| Only orders: ns for each request | 1,540; 1,267; 1,687 | 1,599; 1,589; 1,169 |
+
+The time is below this host's noise. The bytes are more than the 2 that a round limit takes, which was the guess; where the rest comes from was not examined. The benchmark has one site, so it
+does not measure importers, and the cost of client order ids in a full cluster has not been measured.
+
 ## Refusals and logons
 
 | Option | Gain | Why not |

@@ -148,7 +148,7 @@ final class Timeline {
             case "AMEND_REQUESTED", "REDUCTION_STARTED" -> "The amend of " + requester + " waits for other sites.";
             case "CANCEL_PENDING" -> capitalize(site) + " accepted a cancel by " + requester + ".";
             case "CANCELLED" -> "The cancel by " + requester + " is final at all sites.";
-            case "OPERATOR_CANCEL" -> "The operator " + getName(fields, "sender_id") + " cancelled it.";
+            case "OPERATOR_CANCEL" -> "The operator '" + getName(fields, "sender_id") + "' cancelled it.";
             case "SUSPENDED" -> capitalize(site) + " stopped filling it, because its home was silent.";
             case "RESUMED" -> capitalize(site) + " fills it again.";
             case "POSTING_CLOSED" -> "Nothing is left of it; " + fields.path("filled_quantity") + " was filled.";
@@ -195,7 +195,7 @@ final class Timeline {
     }
 
     private String describeBust(JsonNode bust) {
-        return "The operator %s busted fill %s of %s at %s: %s"
+        return "The operator '%s' busted fill %s of %s at %s: %s"
                 .formatted(
                         getName(bust, "sender_id"),
                         bust.path("fill_id").asText(),

@@ -139,7 +139,7 @@ class OrderRecordCommandsTest {
         assertThat(runAs("bank", "positions --instrument BUSTED --json")).contains("\"sold\":0", "\"busted_trades\":1");
         assertThat(runAs("bank", "orders list --instrument BUSTED --json")).contains("\"remaining\":293");
         assertThat(runAs("bank", "explain BUSTED 11")).contains("busted fill " + fillId, "=fat finger");
-        assertThat(commands.runSuccessfully("explain BUSTED 12")).contains("The operator operator busted fill");
+        assertThat(commands.runSuccessfully("explain BUSTED 12")).contains("The operator 'operator' busted fill");
     }
 
     @Test

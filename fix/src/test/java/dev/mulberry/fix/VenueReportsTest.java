@@ -106,6 +106,7 @@ class VenueReportsTest extends SharedVenueFixture {
         venue.crashAndRestartGateway(0, 0);
         dealer.resumeSession(() -> venue.openSocket(0), FixVenue.PASSWORD_FIELD);
         dealer.expectMessage("35=A");
+        dealer.expectMessage("35=8|150=I|11=none");
         dealer.sendMessage("AD", "568=day|569=0|580=1|75=" + getField(fill, 75));
         dealer.expectMessage("35=AQ|568=day|750=0");
         dealer.expectMessage("35=AQ|568=day|750=1|748=0");

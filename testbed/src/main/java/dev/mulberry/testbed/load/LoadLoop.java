@@ -199,7 +199,7 @@ final class LoadLoop {
                 : ClientRequests.createRequest(
                         requests, index, preparedInstruments[slot], mapping.getRequestIdOffset());
         log.recordSend(sentCount++, request.requestId(), lagNanos);
-        session.send(request);
+        session.send(mapping.hasClientOrderIds() ? ClientRequests.addClientOrderId(request) : request);
     }
 
     private Instrument getInstrument(int requestIndex) {

@@ -5,6 +5,7 @@ import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Request;
+import dev.mulberry.protocol.ClientReference;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.testbed.record.RequestTable;
@@ -49,6 +50,15 @@ public final class ClientRequests {
                         0);
             case AMEND -> new Amend(requestId, instrument, targetId, price, quantity);
             case CANCEL -> new Cancel(requestId, instrument, targetId);
+        };
+    }
+
+    /** Gives an order or a posting its request id as its client order id. */
+    public static Request addClientOrderId(Request request) {
+        return switch (request) {
+            case Order order -> order.withClientReference(ClientReference.ofOrderId(Long.toString(order.requestId())));
+            case Post post -> post.withClientReference(ClientReference.ofOrderId(Long.toString(post.requestId())));
+            default -> request;
         };
     }
 }

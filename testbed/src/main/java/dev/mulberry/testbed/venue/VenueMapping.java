@@ -13,10 +13,16 @@ public final class VenueMapping {
     private final int[] instrumentIndexesById;
     private final List<Instrument> instruments;
     private final long requestIdOffset;
+    private final boolean hasClientOrderIds;
 
     VenueMapping(
-            Schedule schedule, List<String> accountNamesById, List<Instrument> instrumentsById, long requestIdOffset) {
+            Schedule schedule,
+            List<String> accountNamesById,
+            List<Instrument> instrumentsById,
+            long requestIdOffset,
+            boolean hasClientOrderIds) {
         this.requestIdOffset = requestIdOffset;
+        this.hasClientOrderIds = hasClientOrderIds;
         accountIndexesById = findIndexes(accountNamesById, schedule.accounts());
         instrumentIndexesById =
                 findIndexes(instrumentsById.stream().map(Instrument::symbol).toList(), schedule.symbols());
@@ -40,6 +46,11 @@ public final class VenueMapping {
 
     public int getInstrumentIndex(long instrumentId) {
         return findIndex(instrumentIndexesById, instrumentId);
+    }
+
+    /** Returns whether each order and posting is sent with a client order id. */
+    public boolean hasClientOrderIds() {
+        return hasClientOrderIds;
     }
 
     public long getRequestIdOffset() {

@@ -31,6 +31,7 @@ public final class VenueProvisioner {
 
     private final Operator operator;
     private final Session session;
+    private boolean hasControls;
 
     public VenueProvisioner(Operator operator) {
         this.operator = operator;
@@ -50,6 +51,7 @@ public final class VenueProvisioner {
         Administration administration = new Administration(session);
         VenueControls controls = new VenueControls(
                 schedule, TestAccounts.defineAccounts(operator.getConfiguration(), schedule.accounts()));
+        hasControls = true;
         runWithRetries(() -> administration.loadAccounts(controls.getAccounts()));
         runWithRetries(() -> administration.defineInstruments(controls.defineInstruments()));
         List<List<String>> dailyLimits = controls.defineDailyLimits();
@@ -85,7 +87,11 @@ public final class VenueProvisioner {
 
     public VenueMapping readMapping(Schedule schedule, long requestIdOffset) throws IOException {
         return new VenueMapping(
-                schedule, listAccountNames(), session.listInstruments().join(), requestIdOffset);
+                schedule,
+                listAccountNames(),
+                session.listInstruments().join(),
+                requestIdOffset,
+                /* hasClientOrderIds= */ hasControls);
     }
 
     private List<String> listAccountNames() throws IOException {
