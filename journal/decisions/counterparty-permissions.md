@@ -43,3 +43,18 @@ Dealers now write to that log, and share the control loop with halts. So they ha
 - **No fill commits after a block's answer.** The checker assumed so, and one seed failed: the whole site lost power, the block was answered while a shard still had no leader, and its next
   leader then committed a fill that was stamped a second before the block was sent. That fill precedes the block in the log. A fill that no serving leader applies first is now judged by its stamp.
 - **Earlier claims matter to every order.** An order yields to what older claims take. If that is a posting that it may not trade, it must not.
+
+## Checks and speed
+
+The simulator caught the planted bugs `shard-ignores-dealer-block`, `report-names-own-firm` and `book-shows-blocked-postings` within three seeds. A fourth, which omitted the review of resting orders
+after an unblock, survived 150 s of seeds on one thread, probably because the next change of a book reviews them anyway. It was dropped, and `CounterpartyTest` covers that rule.
+
+These are single runs of the whole command, with 400 dealer firms and 3,000 client firms, on three cold one-node sites of 64 shards that shared four CPUs with the command:
+
+| Pairs in the file | `counterparties load` | `counterparties list` |
+|---|---|---|
+| 20,000 | 4.3 s | 6.3 s |
+| 200,000 | 24.2 s | 9.4 s, of 220,000 |
+
+A load takes one command for each 7,500 rows, and each waits until every shard has applied it. Of 48 variants of a small file, 30 read alike and 18 were refused with their cause; none was misread.
+The CPU time of the check was not measured by itself.

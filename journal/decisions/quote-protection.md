@@ -27,3 +27,8 @@ reaches all, even after a restart of the site. Values carry the number too, whic
 - **Send sums every few milliseconds.** That wakes every control loop all day. A sum is sent when it reaches a sixteenth of the limit, and otherwise every 50 ms, which also bounds the error in value instead of time.
 
 There is no lock-out after a trigger. It would need a state that all sites agree on and a command to end it, and a dealer that wants one stops posting.
+
+## Checks
+
+The simulator caught the planted bugs `shard-ignores-quote-protection`, `trigger-keeps-window` and `trigger-is-not-reported` at the first seed that has a protection. Its checker does not demand that
+fills of several shards trigger, because a node's sum may be lost in a fault. `QuoteProtectionScenarioTest` shows that, across sites, in a partition and after the loss of a leader.
