@@ -258,6 +258,7 @@
 - [A halt left no event at a site that could not log events](operator-changes/halt-without-an-event.md)
 - [A missed close or disable never ran at a site that had given its own](operator-changes/missed-change-with-equal-number.md)
 - [A disable that ended during a cut cancelled nothing](operator-changes/missed-disable.md)
+- [An order ran after the scheduled close if its leader had been paused](operator-changes/order-precedes-due-halt.md)
 - [A posting from just before a disable filled at the heal](operator-changes/posting-just-before-missed-disable.md)
 - [A close on both sides of a cut ran again after a missed resume](operator-changes/repeated-close-after-missed-resume.md)
 - [`close --cancel-postings` after a `close` cancelled nothing](operator-changes/repeated-close-keeps-postings.md)

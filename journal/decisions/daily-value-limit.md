@@ -63,3 +63,23 @@ make them 100 times too loose for any other instrument, silently. Rounding each 
 60,000 prices are 720 KB a day, and the control log is never truncated. Keeping them in the shards would need a second way to reach a cut-off or replaced site, and the gateway could not
 state the band in its refusal. So they are control changes, and a log drops the rows that a later published load has superseded. Logs are compared by the ids of their changes, so a
 pruned change is still the same change.
+
+## What the checks found
+
+- A scenario that drops three of four messages stranded allowance. A transfer between two pools was lost, and only the third site asked for more, so nobody repeated it. A pool that cannot
+  cover a request now asks its peers, whose answers state the totals.
+- The first test of a new day failed. Its schedule moved the time zone west, which lengthens the current day. The simulator therefore loads its schedule before the first limit.
+- The planted bug `pool-withholds-nothing` fails at seed 5. The model's six correct variants have 0.3 to 5.1 million states, and all 14 take 32 s on four CPUs. With a limit of 6
+  and three transfers, one variant had 11 million states and another did not finish in 200 s.
+
+## Commands
+
+One run each, on three sites of one node with 64 shards that shared four CPUs of a busy host. The times include about 1.5 s for the JVM's start and the logon.
+
+| Command | Small | Ten times that |
+|---|---|---|
+| `instruments load` with all risk columns, of 6,000 or 60,000 instruments | 3.7 s | 7.3 s |
+| `instruments load` of new reference prices | 2.7 s | 7.2 s |
+| `instruments list` | 1.5 s | 2.4 s |
+| `firms limit`, among 100 or 1,000 firms | 1.9 s | 2.0 s |
+| `firms list`, with one or two of them limited | 2.1 s | 1.7 s |

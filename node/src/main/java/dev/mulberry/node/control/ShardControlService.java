@@ -44,7 +44,7 @@ final class ShardControlService implements ShardService {
 
     private boolean proposedPreOpen;
 
-    /** Set for a leader whose node has started without reference data, and so may lack a change that is in force. */
+    /** Set for a leader whose node has started without reference data, and so may lack a change that is in force, or whose halt is due. */
     private boolean awaitingControlState;
 
     ShardControlService(Shard shard, ControlLease lease, LongConsumer appliedVersionConsumer) {
@@ -130,7 +130,10 @@ final class ShardControlService implements ShardService {
         if (shardVersion > 0 && (mustStop || data.getVersion() == shardVersion)) {
             proposePhase(shardVersion, phase);
         }
-        if (awaitingControlState && hasControlState(data, isLeaseExpired)) {
+        if (mustStop && shardVersion > 0 && !shard.getEngine().isHalted(Protocol.ALL_INSTRUMENTS)) {
+            // After a pause, requests that arrived meanwhile precede the halt in the next entry.
+            setAwaitingControlState(true);
+        } else if (awaitingControlState && hasControlState(data, isLeaseExpired)) {
             setAwaitingControlState(false);
         }
         long deadlineNanos = Math.min(quoteProtections.proposeTriggers(nowNanos), closeDeadline.getNextCheckNanos());

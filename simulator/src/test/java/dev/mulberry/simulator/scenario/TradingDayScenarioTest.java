@@ -67,6 +67,25 @@ class TradingDayScenarioTest extends OperatorScenario {
     }
 
     @Test
+    void orderThatArrivesDuringAPauseAcrossTheCloseDoesNotFill() {
+        startCluster();
+        postOffer(connectDealer("c"), 90);
+        // Some of them are connected to other nodes than the leader.
+        List<SimulatedClient> traders =
+                List.of(connectTrader("c"), connectTrader("c"), connectTrader("c"), connectTrader("c"));
+        ShortNight night = loadNight(2, 5, 0);
+        runUntilMillisAfter(night.closeTime(), -30);
+        var pause = awaitLeader("c").pause();
+        List<TrackedRequest<Order>> orders =
+                traders.stream().map(trader -> trader.buy(1)).toList();
+        runUntilMillisAfter(night.closeTime(), 60);
+
+        pause.heal();
+
+        assertThat(orders).map(this::awaitFilledQuantity).containsOnly(0L);
+    }
+
+    @Test
     void partitionedSiteFollowsTheScheduleAndTheHealEndsNothing() {
         startCluster();
         SimulatedClient dealer = connectDealer("c");
