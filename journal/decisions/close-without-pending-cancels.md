@@ -28,4 +28,4 @@ The sweep is [background work](background-share.md), so the reports slow down wh
 
 A mass cancel of one account keeps its pending cancels: its dealer waits for those reports, and it has at most a few percent of the book.
 
-The planted bug `close-is-final-without-evidence` shows that the simulator reaches the new path. [The measurements](../measurements/harder-target.md) have the result.
+With the planted bug `close-is-final-without-evidence`, a new case of `MissedChangeScenarioTest` fails as an oversell. The earlier scenarios passed with it, and a random search of 200 s did not find it. [The measurements](../measurements/harder-target.md) have the result.

@@ -15,3 +15,9 @@ Deferring late parking altogether was rejected on paper. After one stall at the 
 scans therefore still reviews two books.
 
 In that run with 10 million postings, the load took 287 s, the restart 98 s and the close 144 s. During the close no order was refused, and the slowest cancel took 758 ms.
+
+## The cut, with both changes
+
+The heal took 76 s, with 1,006,694 early cancels at the returning site, the probes' included. No order was refused, and the median took 15 to 20 ms. The slowest cancel took 1.34 to 1.35 s at all
+three sites, which misses the target of 1 s. That the three agree points to the client, whose two threads also read the drop copy and the dealers' reports, or to the shared CPUs; it was not traced.
+Before the heal, with no background work, replacing 25,000 postings a second already gave cancels of 0.8 s.

@@ -86,6 +86,21 @@ class MissedChangeScenarioTest extends OperatorScenario {
     }
 
     @Test
+    void closedPostingStaysPendingWhileASiteThatLacksTheCloseFillsIt() {
+        postOffer(connectDealer("a"), 90);
+        SimulatedClient trader = connectTrader("c");
+        runForMillis(500);
+        dropMessages(Links.around("c"));
+        runAndReverseCommand("a", "close", "cancel-postings");
+        runForMillis(1_000);
+
+        assertThat(buyLocally(trader, 5)).isEqualTo(5);
+        healLinks();
+
+        assertThat(getEngine("a").getPostingCount()).isZero();
+    }
+
+    @Test
     void operatorsSiteDoesNotFillAPostingFromJustBeforeABriefDisable() {
         assertThat(fillPostingFromJustBeforeChange("accounts.disable", "dealer-1", 300))
                 .isZero();
