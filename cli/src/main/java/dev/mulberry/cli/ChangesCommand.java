@@ -3,9 +3,11 @@ package dev.mulberry.cli;
 import dev.mulberry.client.Session;
 import dev.mulberry.node.control.ChangePage;
 import dev.mulberry.node.control.ChangeRow;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -18,29 +20,32 @@ final class ChangesCommand extends SessionCommand {
             paramLabel = "TIME",
             converter = TimeConverter.LowerBound.class,
             description = "Leave out changes before this UTC date or time, such as 2027-01-08 or 2027-01-08T09:30Z.")
-    private Instant sinceTime = Instant.MIN;
+    private Instant sinceTime = Instant.EPOCH;
 
     @Option(
             names = "--subject",
             paramLabel = "NAME",
             description = "Only the changes of this account, instrument or setting.")
-    private @Nullable String subject;
+    private String subject = "";
 
     @Override
     int runSession(Session session) {
         Table table = new Table("time", "operator", "site", "action", "subject", "detail");
+        long sinceNanos = Math.max(0, TimeUnit.NANOSECONDS.convert(Duration.between(Instant.EPOCH, sinceTime)));
         for (ChangeRow row : ChangePage.readAllRows(
-                index -> session.runOperatorCommand("changes.list", index).join())) {
-            Instant time = Instant.EPOCH.plusNanos(row.wallNanos());
-            if (!time.isBefore(sinceTime) && (subject == null || subject.equals(row.subject()))) {
-                table.addRow(
-                        time.truncatedTo(ChronoUnit.MILLIS).toString(),
-                        row.operator(),
-                        row.site(),
-                        row.action(),
-                        row.subject(),
-                        row.detail());
-            }
+                new ChangePage.Filter(subject, sinceNanos),
+                arguments -> session.runOperatorCommand("changes.list", List.of(arguments))
+                        .join())) {
+            table.addRow(
+                    Instant.EPOCH
+                            .plusNanos(row.wallNanos())
+                            .truncatedTo(ChronoUnit.MILLIS)
+                            .toString(),
+                    row.operator(),
+                    row.site(),
+                    row.action(),
+                    row.subject(),
+                    row.detail());
         }
         printTable(table);
         return ExitCode.OK;

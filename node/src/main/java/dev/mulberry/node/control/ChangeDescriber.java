@@ -50,10 +50,15 @@ final class ChangeDescriber {
     private final Map<Long, Restriction> restrictionsByChangeId = new HashMap<>();
     private final Deque<Change> unpublishedDefinitions = new ArrayDeque<>();
     private final List<ChangeRow> rows = new ArrayList<>();
-    private final ReferenceData names;
+    private ReferenceData names;
 
     ChangeDescriber(ReferenceData names) {
         this.names = names;
+    }
+
+    /** Has later rows take their names from {@code newNames}, a later version. */
+    void setNames(ReferenceData newNames) {
+        names = newNames;
     }
 
     /** Returns the rows that take effect with {@code change}. A definition does so when it is published. */

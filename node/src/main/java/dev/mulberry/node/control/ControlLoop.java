@@ -93,14 +93,11 @@ public final class ControlLoop implements Loop {
         status.addProblemSource(() -> exchange.isUpgradeRequired()
                 ? List.of("it receives no halts or reference data, because a change needs a newer release. Upgrade it.")
                 : List.of());
+        ChangeLister lister = new ChangeLister();
         registerCommand(
                 "changes.list",
                 Scope.NODE,
-                rows -> ChangePage.readPage(
-                        loop,
-                        state.getLog(),
-                        node.getReferenceData(),
-                        rows.getFirst().getNumber(0, "first index", Integer.MAX_VALUE, 0)));
+                rows -> lister.readPage(loop, state.getLog(), node.getReferenceData(), rows.getFirst()));
         ChangeHistory.registerCommand(this, node, state.getLog());
         AccountCommands.registerCommands(this, node);
         InstrumentCommands.registerCommands(this, node);

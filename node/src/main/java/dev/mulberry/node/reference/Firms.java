@@ -2,29 +2,47 @@ package dev.mulberry.node.reference;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The immutable table of the firms that accounts name, with the accounts of each. */
 public final class Firms {
-    public static final Firms EMPTY =
-            new Firms(new NameTable<>(Firm::id, Firm::name).withRows(List.of(Firm.NONE)), Map.of(), new byte[0][]);
+    public static final Firms EMPTY = new Firms(
+            new NameTable<>(Firm::id, Firm::name).withRows(List.of(Firm.NONE)),
+            List.of(),
+            new PagedList<>(),
+            new PagedList<>());
 
     private static final byte[] NO_NAME = {};
+    private static final int[] NO_IDS = {};
 
     private final NameTable<Firm> firms;
-    private final Map<Firm, List<Account>> accountsByFirm;
+    private final List<Account> accounts;
 
-    /** Empty if no account has a firm. */
-    private final byte[][] encodedNamesByAccountId;
+    /** Each is ascending. */
+    private final PagedList<int[]> accountIdsByFirmId;
 
-    private Firms(NameTable<Firm> firms, Map<Firm, List<Account>> accountsByFirm, byte[][] encodedNamesByAccountId) {
-        this.encodedNamesByAccountId = encodedNamesByAccountId;
+    /** Empty if no account has had a firm. */
+    private final PagedList<byte[]> encodedNamesByAccountId;
+
+    private Firms(
+            NameTable<Firm> firms,
+            List<Account> accounts,
+            PagedList<int[]> accountIdsByFirmId,
+            PagedList<byte[]> encodedNamesByAccountId) {
         this.firms = firms;
-        this.accountsByFirm = accountsByFirm;
+        this.accounts = accounts;
+        this.accountIdsByFirmId = accountIdsByFirmId;
+        this.encodedNamesByAccountId = encodedNamesByAccountId;
     }
 
     /** Returns {@link Firm#NONE} for the empty name. */
@@ -38,35 +56,59 @@ public final class Firms {
     }
 
     public boolean hasFirms() {
-        return encodedNamesByAccountId.length > 0;
+        return !encodedNamesByAccountId.isEmpty();
     }
 
     /** Returns the name of the account's firm in UTF-8, which is empty if it has none. The caller must not modify it. */
     public byte[] getEncodedName(int accountId) {
-        return accountId >= 0 && accountId < encodedNamesByAccountId.length
-                ? encodedNamesByAccountId[accountId]
-                : NO_NAME;
+        return Objects.requireNonNullElse(encodedNamesByAccountId.findElement(accountId), NO_NAME);
     }
 
     /** Returns the accounts of {@code firm}, in id order. */
     public List<Account> getAccounts(Firm firm) {
-        return accountsByFirm.getOrDefault(firm, List.of());
+        return Arrays.stream(getAccountIds(firm)).mapToObj(accounts::get).toList();
     }
 
-    /** Returns the table of {@code allAccounts}, whose new firms must continue the existing ids. */
-    Firms withAccounts(List<Account> allAccounts) {
-        Map<Firm, List<Account>> newAccountsByFirm =
-                allAccounts.stream().collect(Collectors.groupingBy(Account::firm, Collectors.toUnmodifiableList()));
-        List<Firm> sortedFirms = newAccountsByFirm.keySet().stream()
-                .sorted(Comparator.comparingInt(Firm::id))
-                .toList();
-        byte[][] encodedNames = new byte[sortedFirms.stream().allMatch(Firm::isNone) ? 0 : allAccounts.size()][];
-        if (encodedNames.length > 0) {
-            newAccountsByFirm.forEach((firm, accounts) -> {
-                byte[] name = firm.name().getBytes(UTF_8);
-                accounts.forEach(account -> encodedNames[account.id()] = name);
-            });
+    /** Returns the table of {@code allAccounts}, which differ from this one's by {@code changedAccounts}. New firms must continue the existing ids. */
+    Firms withAccounts(List<Account> allAccounts, List<Account> changedAccounts) {
+        SortedMap<Firm, IntArrayList> newIdsByFirm = new TreeMap<>(Comparator.comparingInt(Firm::id));
+        for (Account account : changedAccounts) {
+            Firm previousFirm =
+                    account.id() < accounts.size() ? accounts.get(account.id()).firm() : null;
+            if (!account.firm().equals(previousFirm)) {
+                newIdsByFirm
+                        .computeIfAbsent(account.firm(), _ -> new IntArrayList())
+                        .addInt(account.id());
+                newIdsByFirm.computeIfAbsent(
+                        Objects.requireNonNullElse(previousFirm, account.firm()), _ -> new IntArrayList());
+            }
         }
-        return new Firms(firms.withRows(sortedFirms), newAccountsByFirm, encodedNames);
+        Map<Integer, int[]> changedIds = new HashMap<>();
+        Map<Integer, byte[]> changedNames = new HashMap<>();
+        newIdsByFirm.forEach((firm, newIds) -> {
+            changedIds.put(
+                    firm.id(),
+                    IntStream.concat(
+                                    Arrays.stream(getAccountIds(firm)),
+                                    newIds.stream().mapToInt(Integer::intValue).distinct())
+                            .filter(accountId ->
+                                    allAccounts.get(accountId).firm().equals(firm))
+                            .sorted()
+                            .toArray());
+            byte[] name = firm.name().getBytes(UTF_8);
+            newIds.stream()
+                    .filter(accountId -> allAccounts.get(accountId).firm().equals(firm)
+                            && !Arrays.equals(name, getEncodedName(accountId)))
+                    .forEach(accountId -> changedNames.put(accountId, name));
+        });
+        return new Firms(
+                firms.withRows(List.copyOf(newIdsByFirm.keySet())),
+                allAccounts,
+                accountIdsByFirmId.withElements(changedIds),
+                encodedNamesByAccountId.withElements(changedNames));
+    }
+
+    private int[] getAccountIds(Firm firm) {
+        return Objects.requireNonNullElse(accountIdsByFirmId.findElement(firm.id()), NO_IDS);
     }
 }

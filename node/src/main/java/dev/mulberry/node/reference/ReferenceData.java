@@ -8,7 +8,6 @@ import dev.mulberry.protocol.RiskRules;
 import dev.mulberry.protocol.TradingPhase;
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
@@ -51,7 +50,7 @@ public final class ReferenceData {
     private @Nullable CutoffNode lastCutoff;
     private BitSet haltedInstruments = new BitSet();
     private BitSet delistedInstruments = new BitSet();
-    private InstrumentRules[] instrumentRules = {};
+    private PagedList<InstrumentRules> instrumentRules = new PagedList<>();
     private RiskRulesTable riskRules = RiskRulesTable.EMPTY;
     private SortedMap<Integer, DailyLimit> dailyLimitsByFirmId = Collections.emptySortedMap();
     private BitSet disabledAccounts = new BitSet();
@@ -206,9 +205,7 @@ public final class ReferenceData {
 
     /** Returns {@link InstrumentRules#NONE} for an unknown id. */
     public InstrumentRules getInstrumentRules(int instrumentId) {
-        return instrumentId >= 0 && instrumentId < instrumentRules.length
-                ? instrumentRules[instrumentId]
-                : InstrumentRules.NONE;
+        return Objects.requireNonNullElse(instrumentRules.findElement(instrumentId), InstrumentRules.NONE);
     }
 
     public RiskRulesTable getRiskRules() {
@@ -296,7 +293,7 @@ public final class ReferenceData {
     public ReferenceData withAccounts(List<Account> changedAccounts) {
         ReferenceData copy = new ReferenceData(this);
         copy.accounts = accounts.withRows(changedAccounts);
-        copy.firms = firms.withAccounts(copy.getAccounts());
+        copy.firms = firms.withAccounts(copy.getAccounts(), changedAccounts);
         return copy;
     }
 
@@ -356,14 +353,11 @@ public final class ReferenceData {
 
     /** Equal rules share one object, so that a gateway's checks stay in the CPU cache. */
     public ReferenceData withInstrumentRules(Map<Integer, InstrumentRules> rulesByInstrumentId) {
-        int length = Math.max(instrumentRules.length, Collections.max(rulesByInstrumentId.keySet()) + 1);
-        InstrumentRules[] newRules = Arrays.copyOf(instrumentRules, length);
-        Arrays.fill(newRules, instrumentRules.length, length, InstrumentRules.NONE);
         Map<InstrumentRules, InstrumentRules> distinctRules = new HashMap<>();
-        rulesByInstrumentId.forEach(
-                (instrumentId, rules) -> newRules[instrumentId] = distinctRules.computeIfAbsent(rules, _ -> rules));
+        Map<Integer, InstrumentRules> sharedRules = new HashMap<>(rulesByInstrumentId);
+        sharedRules.replaceAll((_, rules) -> distinctRules.computeIfAbsent(rules, _ -> rules));
         ReferenceData copy = new ReferenceData(this);
-        copy.instrumentRules = newRules;
+        copy.instrumentRules = instrumentRules.withElements(sharedRules);
         return copy;
     }
 

@@ -61,6 +61,7 @@ class ChangeRecordScenarioTest extends Scenario {
     }
 
     private List<ChangeRow> listChanges(String site) {
-        return ChangePage.readAllRows(index -> runCommand(site, "changes.list", index));
+        return ChangePage.readAllRows(
+                ChangePage.Filter.ALL, arguments -> runCommand(site, "changes.list", arguments.toArray(String[]::new)));
     }
 }
