@@ -114,14 +114,7 @@ final class PageReader {
         long toIndex = history.getLog(origin).readRecent(fromIndex, recentEvent)
                 ? Math.min(lastIndex, fromIndex + maxSynchronousEventCount)
                 : lastIndex;
-        HistoryQuery query = new HistoryQuery(
-                fromIndex,
-                toIndex,
-                filter.maxBytes(),
-                filter.minTimestamp(),
-                filter.accounts(),
-                filter.instrument(),
-                condition);
+        HistoryQuery query = filter.withRange(fromIndex, toIndex).withCondition(condition);
         history.getLog(origin).read(query, callback);
     }
 

@@ -34,8 +34,11 @@ final class RequestHistoryRead {
             return;
         }
         PageReader pageReader = history.getPageReader();
-        HistoryQuery filter =
-                pageReader.createFilter().withAccount(scope.accountId()).withInstrument(instrumentId);
+        HistoryQuery filter = pageReader
+                .createFilter()
+                .withAccount(scope.accountId())
+                .withInstrument(instrumentId)
+                .withRequestId(requestId);
         Cursor start = history.getStart().advanceTo(Cursor.of(query::after));
         pageReader.readPage(start, filter, () -> createCondition(scope.accountId()), Long.MAX_VALUE, page -> {
             if (page.failure() == Reason.NONE) {

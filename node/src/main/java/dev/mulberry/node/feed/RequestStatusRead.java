@@ -129,6 +129,7 @@ final class RequestStatusRead {
                 .createFilter()
                 .withAccount(step.accountId())
                 .withInstrument(instrumentId)
+                .withRequestId(requestId)
                 .withMinTimestamp(minTimestamp);
         pageReader.readPage(
                 history.getStart().advanceTo(after), filter, this::createCondition, Long.MAX_VALUE, this::onPage);

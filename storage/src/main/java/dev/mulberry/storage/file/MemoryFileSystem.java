@@ -23,6 +23,7 @@ public final class MemoryFileSystem implements FileSystem {
     private long capacityBytes = Long.MAX_VALUE;
     private long remainingChangeCount = Long.MAX_VALUE;
     private boolean shouldFailNextSync;
+    private long readBytes;
 
     @Override
     public StorageFile open(String path, OpenMode mode) throws IOException {
@@ -88,6 +89,11 @@ public final class MemoryFileSystem implements FileSystem {
     @Override
     public int getBlockBytes() {
         return MemoryFile.SECTOR_BYTES;
+    }
+
+    /** Returns the total length of all reads so far. */
+    public long getReadBytes() {
+        return readBytes;
     }
 
     public long getUsedBytes() {
@@ -197,6 +203,7 @@ public final class MemoryFileSystem implements FileSystem {
 
         @Override
         public int read(long position, byte[] destination, int offset, int length) throws IOException {
+            readBytes += length;
             return file.read(position, destination, offset, length);
         }
 

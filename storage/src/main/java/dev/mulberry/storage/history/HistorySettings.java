@@ -24,6 +24,11 @@ public record HistorySettings(
         this(blockBytes, tailBlockCount, segmentBytes, verifiedBytes, PlanePacker.INSTANCE, true);
     }
 
+    /** Returns the number of events in the smallest range of the request index. They fill about one segment. */
+    public int getIndexedEventCount() {
+        return segmentBytes / 32;
+    }
+
     public HistorySettings withEncoding(EventPacker newPacker, boolean newCompress) {
         return new HistorySettings(blockBytes, tailBlockCount, segmentBytes, verifiedBytes, newPacker, newCompress);
     }

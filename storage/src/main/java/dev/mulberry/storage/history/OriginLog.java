@@ -25,6 +25,7 @@ public final class OriginLog {
 
     private final HistoryEvent view = new HistoryEvent();
     private final StoredLog storedLog;
+    private final RequestIndexer requestIndexer;
     private final BackgroundExecutor executor;
     private final HistorySettings settings;
     private final HistoryArchive archive;
@@ -61,6 +62,7 @@ public final class OriginLog {
             Runnable backlogListener) {
         this.backlogListener = backlogListener;
         this.storedLog = storedLog;
+        requestIndexer = storedLog.createRequestIndexer();
         this.executor = executor;
         this.settings = settings;
         this.damageListener = damageListener;
@@ -211,6 +213,21 @@ public final class OriginLog {
             return;
         }
         executor.submitRead(() -> page, callback);
+    }
+
+    /**
+     * Adds a few blocks to the index that {@link HistoryQuery#withRequestId} uses, and tells {@code callback} whether any were missing.
+     * It leaves the last {@code lagEventCount} events for later.
+     */
+    public void indexRequests(RequestKeyReader keyReader, long lagEventCount, Consumer<Boolean> callback) {
+        executor.submit(
+                () -> isClosed
+                        ? new RequestIndexer.Step(false, List.of())
+                        : requestIndexer.runStep(keyReader, lagEventCount),
+                step -> {
+                    addGaps(step.newGaps());
+                    callback.accept(step.hasWorked());
+                });
     }
 
     /** Reads one page of events that retention has moved to the archive, as far as their files are still there. */

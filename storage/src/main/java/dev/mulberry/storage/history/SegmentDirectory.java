@@ -26,6 +26,7 @@ final class SegmentDirectory {
 
     private final List<Segment> segments;
     private final GapMarkers gapMarkers;
+    private final RequestIndex requestIndex;
     private final FileSystem fileSystem;
     private final String logName;
     private final String directory;
@@ -37,6 +38,7 @@ final class SegmentDirectory {
         directory = ShardHistory.formatDirectory(shardId, origin);
         List<String> fileNames = fileSystem.listFiles(directory);
         gapMarkers = new GapMarkers(fileSystem, directory, fileNames);
+        requestIndex = new RequestIndex(fileSystem, directory);
         segments = fileNames.stream()
                 .map(Segment::parseFileName)
                 .filter(Objects::nonNull)
@@ -63,10 +65,12 @@ final class SegmentDirectory {
 
     /** Returns the paths of the log's files, in an order in which they can be removed. */
     List<String> listPaths() {
-        return Stream.concat(
-                        Stream.concat(
-                                Stream.of(directory + START_FILE).filter(fileSystem::exists), gapMarkers.streamPaths()),
+        return Stream.of(
+                        requestIndex.listPaths().stream(),
+                        Stream.of(directory + START_FILE).filter(fileSystem::exists),
+                        gapMarkers.streamPaths(),
                         segments.reversed().stream().map(segment -> segment.formatPath(directory)))
+                .flatMap(paths -> paths)
                 .toList();
     }
 
@@ -139,6 +143,10 @@ final class SegmentDirectory {
     void quarantineSegment(Segment segment) throws IOException {
         Quarantine.moveFile(fileSystem, segment.formatPath(directory), segment.formatPath(logName));
         segments.remove(segment);
+    }
+
+    RequestIndex getRequestIndex() {
+        return requestIndex;
     }
 
     GapMarkers getGapMarkers() {

@@ -4,8 +4,11 @@ import dev.mulberry.storage.CorruptDataException;
 import dev.mulberry.storage.StorageFile;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.MutableInteger;
 import org.jspecify.annotations.Nullable;
 
 /** The sealed blocks of one origin log on disk. All methods block; after construction only background tasks call them. */
@@ -52,6 +55,7 @@ final class StoredLog {
                 .map(directory.getGapMarkers()::restoreCause)
                 .toList());
         hadExpiredSegments = directory.hasExpiredSegments();
+        trimRequestIndex();
         recordGaps();
     }
 
@@ -75,6 +79,10 @@ final class StoredLog {
     @Nullable
     Segment findFirstSegment() {
         return segments.isEmpty() ? null : segments.getFirst();
+    }
+
+    RequestIndexer createRequestIndexer() {
+        return new RequestIndexer(this, directory.getRequestIndex(), settings.getIndexedEventCount());
     }
 
     IndexAndHash getLastPosition() {
@@ -166,6 +174,7 @@ final class StoredLog {
             lastPosition = position;
         }
         gaps.removeRange(IndexAndHash.START, position);
+        trimRequestIndex();
         recordGaps();
     }
 
@@ -216,7 +225,8 @@ final class StoredLog {
             page.setStatus(HistoryPage.Status.EXPIRED);
             return List.of();
         }
-        int segmentIndex = -1;
+        skipOtherRequests(page);
+        int segmentIndex = findSegmentIndex(page.getNextIndex());
         while (segmentIndex + 1 < segments.size() && canSkipTo(segments.get(segmentIndex + 1), page)) {
             page.skipThrough(segments.get(++segmentIndex).previous().index());
         }
@@ -224,8 +234,11 @@ final class StoredLog {
             return List.of();
         }
         // The read may have overtaken the task that appends a gap.
-        if (gaps.containsIndex(page.getNextIndex()) || page.getNextIndex() > lastPosition.index()) {
+        if (gaps.containsIndex(page.getNextIndex()) || page.getQuery().fromIndex() > lastPosition.index()) {
             page.setStatus(HistoryPage.Status.UNAVAILABLE);
+            return List.of();
+        }
+        if (page.getNextIndex() > lastPosition.index()) {
             return List.of();
         }
         if (directory.hasFile(segments.get(segmentIndex)) && tryScanSegment(segmentIndex, page)) {
@@ -233,6 +246,37 @@ final class StoredLog {
         }
         page.setStatus(HistoryPage.Status.UNAVAILABLE);
         return isolateDamage(segmentIndex);
+    }
+
+    private void skipOtherRequests(HistoryPage page) throws IOException {
+        HistoryQuery query = page.getQuery();
+        if (query.requestId() > 0 && query.accounts().size() == 1) {
+            // Unlike the set's iterator, forEachInt keeps no state in the set.
+            MutableInteger account = new MutableInteger();
+            query.accounts().forEachInt(account::set);
+            page.skipThrough(directory
+                            .getRequestIndex()
+                            .findFirstCandidate(
+                                    page.getNextIndex(),
+                                    settings.getIndexedEventCount(),
+                                    account.get(),
+                                    query.requestId())
+                    - 1);
+        }
+    }
+
+    /** Returns the last segment that starts at or before the event with {@code eventIndex}, or -1. */
+    private int findSegmentIndex(long eventIndex) {
+        Segment key = new Segment(new IndexAndHash(eventIndex - 1, 0), 0);
+        int result = Collections.binarySearch(
+                segments,
+                key,
+                Comparator.comparingLong(segment -> segment.previous().index()));
+        return result >= 0 ? result : -result - 2;
+    }
+
+    private void trimRequestIndex() throws IOException {
+        directory.getRequestIndex().retainRanges(getStartPosition().index(), lastPosition.index());
     }
 
     /** Returns null if the file of {@code segment} is missing, or is damaged at or before {@code lastIndex}. */

@@ -113,14 +113,7 @@ final class HistoryFixture {
         List<Event> events = new ArrayList<>();
         long nextIndex = query.fromIndex();
         while (nextIndex <= Math.min(query.toIndex(), log.getLastIndex())) {
-            HistoryPage page = readPage(new HistoryQuery(
-                    nextIndex,
-                    query.toIndex(),
-                    query.maxBytes(),
-                    query.minTimestamp(),
-                    query.accounts(),
-                    query.instrument(),
-                    query.condition()));
+            HistoryPage page = readPage(query.withRange(nextIndex, query.toIndex()));
             for (int row = 0; row < page.getEventCount(); row++) {
                 events.add(Event.copyOf(page.getEvent(row)));
             }
