@@ -67,6 +67,8 @@ describes its own time. The [manual](../README.md#documentation) describes today
 | [How is history indexed?](decisions/history-files.md) | By its file names | Yes |
 | [Who reads and writes history?](decisions/history-thread.md) | One thread per shard loop, of whose time reads get half | Yes |
 | [Must a new replica or site have the history before it trades?](decisions/snapshot-first-recovery.md) | No: it starts from a snapshot, and fetches the newest events first | Yes |
+| [How does a status query avoid scanning history?](decisions/request-index.md) | A tree of id ranges per account, built while the node is idle | Yes |
+| [What does a start pay for old changes of reference data?](decisions/shared-reference-data.md) | Their rows only: versions share their pages | Yes |
 | [How does a replica catch up?](decisions/state-transfer.md) | Snapshot and history are fetched independently | Yes |
 | [When is an export complete?](decisions/export-completeness.md) | A marker event moves an idle frontier on demand | Yes |
 | [How is history followed?](decisions/event-subscription.md) | The client reads stable pages | Yes |

@@ -72,7 +72,7 @@ a segment's end, so the larger file can hold fewer events. A node could also ove
 a rebuild. Archived names now include the last index, and the reader accepts numbered copies. With only that change, the seed passes
 on acbafa8.
 
-Starting from a survivor's snapshot would need no archive, and would be far quicker on a long history. It is not built: the state is
+Starting from a survivor's snapshot would need no archive, and would be far quicker on a long history. It was [built later](snapshot-first-recovery.md). The obstacles: the state is
 specific to its site, and a survivor does not know which request ids the lost site had used, so an old retry could run twice.
 
 ## Uncommitted entries that fill the write-ahead log

@@ -3,7 +3,8 @@
 ## Problem
 
 A new replica copied all retained history before it voted: 22 minutes per billion events and shard loop on a busy node. The design
-target is a billion events a day for a year. All that time the group had no spare voter.
+target is a billion events a day for a year. All that time the group had no spare voter. A replacement site imported from the first event:
+21 minutes per billion, or 3.6 days per shard loop after a year.
 
 ## A new replica
 
@@ -36,3 +37,47 @@ grows a group: three empty voters of five could outlive both copies of an event.
 | 4,000 fills | 0 |
 
 `ReplicaFromSnapshotScenarioTest` drops every page, so the earlier code never recovers in it.
+
+## A replacement site
+
+An engine's state is relative to its site: locks on its own share, its waiting orders, its request table, its queues and its policy.
+
+| Option | Verdict |
+|---|---|
+| Each site keeps a second engine that only imports, and hands over its snapshot | Needs no conversion, but adds a third to the engine's work and doubles its memory, for an event of once in years |
+| The survivor describes its state as synthetic events | A second encoding of every table, and events that no log has |
+| **The replacement converts a survivor's ordinary snapshot** | Chosen. The survivor only serves a file |
+
+The replacement's leader downloads the snapshot and converts it on a background thread. The parts that follow from events go through the
+shard's Raft log in chunks, and each replica builds a new engine from them and from its own controls, clocks and deferred cancels. Converting
+in every replica would have made the conversion part of the rules. A test fails until a new part of the state is declared shared or local.
+
+**It cannot oversell.** The snapshot must have closed the predecessor's log, so its share is in doubt there as at any site. The replacement's
+balances are then those of an import of the same events. `SiteSnapshotTest` compares the two in random runs.
+
+**Request ids.** No survivor knew which ids the lost site had run.
+
+| Option | Verdict |
+|---|---|
+| Refuse every id below the cut-off's time | Says nothing about counters |
+| Scan the predecessor's log | Linear in the history |
+| **Every site keeps id ranges per account for each other site** | Chosen. One row per imported request. It covers tombstones too |
+
+Rules version 5 recorded no ranges, so an upgraded venue still imports everything. A background scan of its old history could fill them in, and
+its mass cancels of version 5 would need a conversion too. Neither is built.
+
+**Who has the events.** My first design took any survivor's snapshot. The replacement's heartbeats would then confirm fills that it holds only as
+state, and it could not relay them if their site were lost next. It now adopts only what both survivors have committed, and the simulator checks that. With
+one survivor it imports as before. Adoption is allowed on top of a partial import, so the two need no decision between them, and no timeout.
+
+**Restrictions.** An import waits for the halts and disables that preceded its events. So does a snapshot, whose last chunk names the donor's versions.
+
+**Services.** The feed and shipping assume consecutive events. The leader therefore stops serving at the adoption, and starts again once the gap is durable.
+
+| History of the shard | Events imported before the first fill | History pages fetched before it |
+|---|---|---|
+| 400 fills | Under 434 | 0 |
+| 4,000 fills | Under 434 | 0 |
+
+`SiteFromSnapshotScenarioTest` asserts these bounds with every page dropped. The snapshot grows with the live state and the request table, which have limits.
+It travels at one chunk of 128 KiB per round trip and shard.

@@ -118,6 +118,16 @@
     <data name="events" id="7" type="eventBytes"/>
   </sbe:message>
 
+  <!-- One chunk of a SiteSnapshot. The last indexes are those of the three origin logs in it. -->
+  <sbe:message name="SiteSnapshotCommand" id="80" sinceVersion="6">
+    <field name="totalBytes" id="1" type="int32"/>
+    <field name="byteOffset" id="2" type="int32"/>
+    <field name="lastIndexA" id="3" type="int64"/>
+    <field name="lastIndexB" id="4" type="int64"/>
+    <field name="lastIndexC" id="5" type="int64"/>
+    <data name="bytes" id="6" type="eventBytes"/>
+  </sbe:message>
+
   <!-- Halts or resumes one instrument, or the venue if instrumentId is -1. -->
   <sbe:message name="HaltCommand" id="8">
     <field name="controlVersion" id="1" type="int64"/>

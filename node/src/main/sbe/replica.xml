@@ -37,6 +37,10 @@
     <field name="snapshotId" id="1" type="int64"/>
     <field name="totalBytes" id="2" type="int64"/>
     <field name="fileOffset" id="3" type="int64"/>
+    <field name="referenceVersion" id="5" type="int64"/>
+    <field name="restrictionSequenceA" id="6" type="int32"/>
+    <field name="restrictionSequenceB" id="7" type="int32"/>
+    <field name="restrictionSequenceC" id="8" type="int32"/>
     <data name="bytes" id="4" type="Bytes"/>
   </sbe:message>
 

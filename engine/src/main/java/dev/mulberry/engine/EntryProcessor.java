@@ -35,6 +35,7 @@ import dev.mulberry.engine.command.ProxyJoinVoteCommandDecoder;
 import dev.mulberry.engine.command.QuoteProtectionCommandDecoder;
 import dev.mulberry.engine.command.RetireSiteCommandDecoder;
 import dev.mulberry.engine.command.SiteContactCommandDecoder;
+import dev.mulberry.engine.command.SiteSnapshotCommandDecoder;
 import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.ShardState;
@@ -81,6 +82,7 @@ final class EntryProcessor {
     private final ControlCommands controlCommands;
     private final RiskCommands riskCommands;
     private final SiteEvents siteEvents;
+    private final SiteSnapshots siteSnapshots;
     private final EntryBudget budget;
     private final EntryPrefetcher prefetcher;
 
@@ -109,6 +111,11 @@ final class EntryProcessor {
         importer = new Importer(state, log, listener, orderProcessor, scheduler, prefetcher);
         controlCommands = new ControlCommands(state, log, intake, scheduler);
         siteEvents = new SiteEvents(state, log);
+        siteSnapshots = new SiteSnapshots(state, log, scheduler);
+    }
+
+    SiteSnapshots getSiteSnapshots() {
+        return siteSnapshots;
     }
 
     RequestScheduler getScheduler() {
@@ -295,6 +302,10 @@ final class EntryProcessor {
         if (riskCommands.tryApply(templateId, entry, offset)) {
             return;
         }
+        if (templateId == SiteSnapshotCommandDecoder.TEMPLATE_ID) {
+            siteSnapshots.stageChunk(entry, offset + HEADER_BYTES, offset + length);
+            return;
+        }
         controlCommands.apply(templateId, entry, offset, length - HEADER_BYTES);
         runDueWork();
         listener.onControlCommandApplied();
@@ -382,6 +393,7 @@ final class EntryProcessor {
             case OperatorCancelCommandDecoder.TEMPLATE_ID -> OperatorCancelCommandDecoder.BLOCK_LENGTH;
             case CloseCommandDecoder.TEMPLATE_ID -> CloseCommandDecoder.BLOCK_LENGTH;
             case ImportCommandDecoder.TEMPLATE_ID -> ImportCommandDecoder.BLOCK_LENGTH;
+            case SiteSnapshotCommandDecoder.TEMPLATE_ID -> SiteSnapshotCommandDecoder.BLOCK_LENGTH;
             case PreOpenCommandDecoder.TEMPLATE_ID -> PreOpenCommandDecoder.BLOCK_LENGTH;
             case AccountFirmsCommandDecoder.TEMPLATE_ID ->
                 AccountFirmsCommandDecoder.BLOCK_LENGTH + AccountFirmsCommandDecoder.firmIdsHeaderLength();

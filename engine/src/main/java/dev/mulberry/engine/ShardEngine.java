@@ -17,10 +17,12 @@ import dev.mulberry.engine.state.StateSnapshot;
 import dev.mulberry.engine.state.Table;
 import dev.mulberry.protocol.PriceType;
 import dev.mulberry.protocol.Side;
+import dev.mulberry.storage.history.IndexAndHash;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.ref.Reference;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
@@ -97,6 +99,33 @@ public final class ShardEngine {
      */
     public boolean announceEntry(DirectBuffer entry, int offset, int length) {
         return prefetcher.announceEntry(entry, offset, length);
+    }
+
+    /** Returns whether the last entry has completed a {@link SiteSnapshot}. {@link #adoptSiteSnapshot} must then precede any other call. */
+    public boolean hasStagedSiteSnapshot() {
+        return getSiteSnapshots().hasStagedSnapshot();
+    }
+
+    /** Returns the engine that replaces this one, or nothing if this one has imported an event that the staged snapshot lacks. */
+    public Optional<ShardEngine> adoptSiteSnapshot(EngineListener listener) {
+        return getSiteSnapshots().takeStagedSnapshot().map(sharedParts -> {
+            ShardEngine successor = new ShardEngine(getSettings(), listener);
+            try {
+                successor.getSiteSnapshots().adoptSnapshot(sharedParts, getSiteSnapshots());
+            } catch (IOException e) {
+                throw new IllegalStateException("a committed site snapshot is malformed", e);
+            }
+            return successor;
+        });
+    }
+
+    /** Returns the end of each origin log in the {@link SiteSnapshot} that this site started from, or its start if there was none. */
+    public List<IndexAndHash> getInheritedPositions() {
+        return getSiteSnapshots().getInheritedPositions();
+    }
+
+    SiteSnapshots getSiteSnapshots() {
+        return processor.getSiteSnapshots();
     }
 
     /** Frees the native memory without waiting for the garbage collector. Only snapshots and log positions stay valid. */

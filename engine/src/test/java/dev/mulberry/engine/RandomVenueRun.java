@@ -73,6 +73,8 @@ final class RandomVenueRun {
     private int lostSite = NO_SITE;
     private boolean retired;
     private boolean replaced;
+    private boolean joinsBySnapshot;
+    private boolean hasAdoptedSnapshot;
 
     RandomVenueRun(long seed) {
         random = new SplittableRandom(seed);
@@ -125,6 +127,16 @@ final class RandomVenueRun {
         return this;
     }
 
+    /** Makes a replacement site adopt a survivor's snapshot. It leaves out numbered closes, which rule that out. */
+    RandomVenueRun withSnapshotJoin() {
+        joinsBySnapshot = true;
+        return this;
+    }
+
+    boolean hasAdoptedSnapshot() {
+        return hasAdoptedSnapshot;
+    }
+
     /** Runs and checks everything, and returns the types of the events that occurred. */
     Set<EventType> run() {
         for (int step = 0; step < STEP_COUNT; step++) {
@@ -134,12 +146,16 @@ final class RandomVenueRun {
             }
             sendRequest(venue.getSite(random.nextInt(MAX_SITE_COUNT)));
             injectFault();
+            adoptSnapshotIfPossible();
             venue.advance(random.nextInt(4) * TestVenue.TICK_MILLIS);
             checkMinFillQuantity();
         }
         healAllFaults();
         awaitSilence();
         checkConvergence();
+        if (hasAdoptedSnapshot && venue.getSite(lostSite).engine.getIncarnation(lostSite) > 0) {
+            SiteSnapshotAssertions.assertRepeatsNoRequest(venue.getSite(lostSite));
+        }
         drainVenue();
         checkHistory();
         assertThat(followedSite.engine.captureSnapshot().computeHash())
@@ -300,7 +316,9 @@ final class RandomVenueRun {
             case 15 -> {
                 site.commit(site.commands.writeHalt(0, random.nextInt(-1, INSTRUMENT_COUNT), random.nextInt(8) == 0));
                 site.commit(site.commands.writePreOpen(0, lastRequestId % 8 == 0));
-                site.commit(site.commands.writeClose((int) (lastRequestId / 150), (int) (lastRequestId / 300)));
+                if (!joinsBySnapshot) {
+                    site.commit(site.commands.writeClose((int) (lastRequestId / 150), (int) (lastRequestId / 300)));
+                }
                 // Sites that take this step within 100 requests of each other are given the same change.
                 long period = lastRequestId / 100;
                 int accountId = period % 3 == 0 ? TestSite.DEALER : Withdrawals.ALL_ACCOUNTS;
@@ -334,6 +352,21 @@ final class RandomVenueRun {
             replaced = true;
             prepareSite(venue.replaceSite(lostSite), 1);
             survivor.commit(survivor.commands.writeJoinSite(lostSite, 1));
+        }
+    }
+
+    /** The replacement logs nothing until then. Its state must equal that of one that imports the same events. */
+    private void adoptSnapshotIfPossible() {
+        if (!joinsBySnapshot || !replaced || hasAdoptedSnapshot) {
+            return;
+        }
+        TestSite replacement = venue.getSite(lostSite);
+        TestSite donor = venue.getSite((lostSite + 1 + random.nextInt(2)) % MAX_SITE_COUNT);
+        replacement.verified = false;
+        if (random.nextInt(4) == 0 && replacement.tryAdoptSnapshot(donor, 1)) {
+            hasAdoptedSnapshot = true;
+            SiteSnapshotAssertions.assertEqualsImport(replacement, donor, INSTRUMENT_COUNT);
+            replacement.verified = true;
         }
     }
 

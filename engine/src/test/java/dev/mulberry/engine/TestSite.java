@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -134,6 +135,43 @@ final class TestSite implements EngineListener {
         new MessageHeaderEncoder().wrap(new UnsafeBuffer(entry.getBuffer()), 0).version(rulesVersion);
         engine.apply(entry.getBuffer(), 0, entry.getLength());
         entryObserver.accept(entry);
+    }
+
+    /** Adopts the state of {@code donor} for {@code incarnation} of this site, and returns false if it cannot. */
+    boolean tryAdoptSnapshot(TestSite donor, int incarnation) {
+        Optional<SiteSnapshot> snapshot = convertSnapshot(donor, incarnation);
+        snapshot.ifPresent(this::commitSnapshot);
+        Optional<ShardEngine> successor = snapshot.flatMap(_ -> engine.adoptSiteSnapshot(this));
+        successor.ifPresent(adopted -> {
+            engine = adopted;
+            for (int origin = 0; origin < logs.size(); origin++) {
+                logs.get(origin).clear();
+                logs.get(origin).addAll(donor.getLog(origin));
+            }
+        });
+        return successor.isPresent();
+    }
+
+    private Optional<SiteSnapshot> convertSnapshot(TestSite donor, int incarnation) {
+        try {
+            ByteArrayOutputStream output = new ByteArrayOutputStream();
+            donor.engine.captureSnapshot().writeTo(output);
+            return SiteSnapshot.convertSnapshot(
+                    engine.getSettings(), incarnation, donor.site, new ByteArrayInputStream(output.toByteArray()));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** Restarts between the two chunks. */
+    private void commitSnapshot(SiteSnapshot snapshot) {
+        int firstBytes = (snapshot.contents().capacity() / 2) & -Long.BYTES;
+        MutableDirectBuffer command = (MutableDirectBuffer) commands.getBuffer();
+        commit(snapshot.writeCommand(command, 0, firstBytes));
+        assertThat(engine.hasStagedSiteSnapshot()).isFalse();
+        restartFromSnapshot();
+        commit(snapshot.writeCommand(command, firstBytes, snapshot.contents().capacity() - firstBytes));
+        assertThat(engine.hasStagedSiteSnapshot()).isTrue();
     }
 
     /** Proposes empty entries while the deadline has passed, as a leader does. */

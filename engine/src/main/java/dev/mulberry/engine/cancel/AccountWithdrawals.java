@@ -93,10 +93,10 @@ public final class AccountWithdrawals {
     }
 
     /** Withdraws a disabled account's posting, whose own site may be lost before it learns of the disable. */
-    public void onImportedPosting(Event posted) {
-        if (state.controls().isDisabled(posted.getAccountId())
+    public void onImportedPosting(int accountId) {
+        if (state.controls().isDisabled(accountId)
                 && state.controls().getRulesVersion() >= Withdrawals.FIRST_RULES_VERSION) {
-            withdrawKnownRows(posted.getAccountId());
+            withdrawKnownRows(accountId);
         }
     }
 

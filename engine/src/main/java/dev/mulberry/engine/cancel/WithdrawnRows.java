@@ -154,6 +154,13 @@ public final class WithdrawnRows {
         }
     }
 
+    /** Counts every timeout from shard time 0, for another site, whose shard time is unrelated. */
+    public void restartTimeouts() {
+        for (int row = stoppedPostings.getHead(); row != NO_ROW; row = stoppedPostings.getNext(row)) {
+            stoppedPostings.set(row, DEADLINE_NANOS, REMOTE_CANCEL_TIMEOUT_NANOS);
+        }
+    }
+
     long getNextTimeoutNanos() {
         return stoppedPostings.isEmpty()
                 ? Long.MAX_VALUE

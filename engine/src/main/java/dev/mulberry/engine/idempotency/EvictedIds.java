@@ -47,6 +47,7 @@ public final class EvictedIds {
     private final KeyedRows rangeLists;
     private final ShardClock clock;
     private final Controls controls;
+    private final long maxClockLeadMicros;
 
     /** The ascending, inclusive bounds of the list being changed. */
     private final long[] bounds = new long[2 * (MAX_RANGE_COUNT + 1)];
@@ -54,6 +55,19 @@ public final class EvictedIds {
     /** Uses the two columns of {@code accounts} from {@code rangeColumn}. */
     public EvictedIds(
             StateStore store, String name, Table accounts, int rangeColumn, ShardClock clock, Controls controls) {
+        this(store, name, accounts, rangeColumn, clock, controls, /* maxClockLeadMicros= */ 0);
+    }
+
+    /** @param maxClockLeadMicros how far an id may be ahead of the shard's time, and still continue a sequence of clock readings */
+    EvictedIds(
+            StateStore store,
+            String name,
+            Table accounts,
+            int rangeColumn,
+            ShardClock clock,
+            Controls controls,
+            long maxClockLeadMicros) {
+        this.maxClockLeadMicros = maxClockLeadMicros;
         this.accounts = accounts;
         this.rangeColumn = rangeColumn;
         rangeLists = new KeyedRows(store, name + ".rangeLists", LAYOUT);
@@ -79,37 +93,76 @@ public final class EvictedIds {
             accounts.set(accountId, rangeColumn + HIGH, Math.max(high, requestId));
             return;
         }
+        insertIntoList(findOrCreateList(accountId), requestId, requestId);
+    }
+
+    /** Adds the ranges that {@code source} has for the account. */
+    void addAll(int accountId, EvictedIds source) {
+        long high = source.accounts.get(accountId, source.rangeColumn + HIGH);
+        if (high == HAS_RANGE_LIST) {
+            int rangeCount = source.loadRanges(source.rangeLists.findRow(accountId, 0));
+            for (int range = 0; range < rangeCount; range++) {
+                addRange(accountId, source.bounds[2 * range + LOW], source.bounds[2 * range + HIGH]);
+            }
+        } else if (high != 0) {
+            addRange(accountId, source.accounts.get(accountId, source.rangeColumn + LOW), high);
+        }
+    }
+
+    /** Returns the account's highest id, or 0. */
+    long getHighestId(int accountId) {
+        long high = accounts.get(accountId, rangeColumn + HIGH);
+        return high == HAS_RANGE_LIST ? bounds[2 * loadRanges(rangeLists.findRow(accountId, 0)) - 1] : high;
+    }
+
+    private void addRange(int accountId, long lowId, long highId) {
+        if (accounts.get(accountId, rangeColumn + HIGH) == 0) {
+            accounts.set(accountId, rangeColumn + LOW, lowId);
+            accounts.set(accountId, rangeColumn + HIGH, highId);
+        } else {
+            insertIntoList(findOrCreateList(accountId), lowId, highId);
+        }
+    }
+
+    /** The account must have a range. */
+    private int findOrCreateList(int accountId) {
         int row = rangeLists.findRow(accountId, 0);
         if (row == NO_ROW) {
             row = rangeLists.insertRow(accountId, 0);
-            bounds[LOW] = low;
-            bounds[HIGH] = high;
+            bounds[LOW] = accounts.get(accountId, rangeColumn + LOW);
+            bounds[HIGH] = accounts.get(accountId, rangeColumn + HIGH);
             saveRanges(row, 1);
             accounts.set(accountId, rangeColumn + HIGH, HAS_RANGE_LIST);
         }
-        insertIntoList(row, requestId);
+        return row;
     }
 
     /** Returns whether no process is expected to use the ids between {@code lowId} and {@code highId}, if there are any. */
     private boolean isOneSequence(long lowId, long highId) {
         long minClockId = hasGapRankingRules() ? getNowMicros() - MAX_CLOCK_ID_AGE_MICROS : getNowMicros() / 2;
-        return highId - lowId <= MAX_COUNTER_GAP || (highId <= getNowMicros() && lowId > minClockId);
+        return highId - lowId <= MAX_COUNTER_GAP
+                || (highId <= getNowMicros() + maxClockLeadMicros && lowId > minClockId);
     }
 
-    private void insertIntoList(int row, long requestId) {
+    /** Inserts a range, and merges it with those that it overlaps. */
+    private void insertIntoList(int row, long lowId, long highId) {
         int rangeCount = loadRanges(row);
-        int range = findFirstRangeReaching(requestId, rangeCount);
-        if (range < rangeCount && bounds[2 * range + LOW] <= requestId) {
-            return;
+        int first = findFirstRangeReaching(lowId, rangeCount);
+        int end = first;
+        while (end < rangeCount && bounds[2 * end + LOW] <= highId) {
+            end++;
         }
-        System.arraycopy(bounds, 2 * range, bounds, 2 * (range + 1), 2 * (rangeCount - range));
-        bounds[2 * range + LOW] = requestId;
-        bounds[2 * range + HIGH] = requestId;
-        if (rangeCount == MAX_RANGE_COUNT) {
+        long low = end > first ? Math.min(lowId, bounds[2 * first + LOW]) : lowId;
+        long high = end > first ? Math.max(highId, bounds[2 * (end - 1) + HIGH]) : highId;
+        System.arraycopy(bounds, 2 * end, bounds, 2 * (first + 1), 2 * (rangeCount - end));
+        bounds[2 * first + LOW] = low;
+        bounds[2 * first + HIGH] = high;
+        rangeCount += 1 - (end - first);
+        if (rangeCount > MAX_RANGE_COUNT) {
             int gapStart = findNarrowestGap();
             System.arraycopy(bounds, gapStart + 2, bounds, gapStart, bounds.length - gapStart - 2);
         }
-        saveRanges(row, Math.min(rangeCount + 1, MAX_RANGE_COUNT));
+        saveRanges(row, Math.min(rangeCount, MAX_RANGE_COUNT));
     }
 
     /**

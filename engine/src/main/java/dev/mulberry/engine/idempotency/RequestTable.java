@@ -96,6 +96,7 @@ public final class RequestTable {
 
     private final RecentTable entries;
     private final EvictedIds evictedIds;
+    private final RemoteRequestIds remoteIds;
     private final Table accounts;
     private final RowMeter meter;
 
@@ -125,6 +126,7 @@ public final class RequestTable {
         store.addScalar("requestTable.upgradeMicros", () -> upgradeMicros, value -> upgradeMicros = value);
         evictedIds = new EvictedIds(store, "evictedIds", accounts, EVICTED_RANGE, clock, controls);
         store.addMergedTable("evictedIds.singleRanges", accounts, EVICTED_RANGE, 2);
+        remoteIds = new RemoteRequestIds(store, clock, logs, controls, settings.site(), settings.siteCount());
         meter = store.getRowMeter();
         store.addRestoreListener(this::countRestoredEntries);
         this.controls = controls;
@@ -136,8 +138,38 @@ public final class RequestTable {
 
     /** Call before the first command of each entry. */
     public void beginEntry() {
+        remoteIds.beginEntry();
         if (upgradeMicros == 0 && controls.getRulesVersion() >= WHOLE_FLOOR_RULES_VERSION) {
             upgradeMicros = Math.max(1, TimeUnit.NANOSECONDS.toMicros(clock.getLastTimestamp()));
+        }
+    }
+
+    public RemoteRequestIds getRemoteIds() {
+        return remoteIds;
+    }
+
+    /** Empties this table, which is that of {@code donorSite}, into the remote ids of that site. */
+    public void convertToRemoteIds(int donorSite) {
+        while (entries.getCount() > 0) {
+            evictOldest(/* mayRenew= */ false);
+        }
+        for (int accountId = 0; accountId < accounts.getRowLimit(); accountId++) {
+            if (evictedIds.getHighestId(accountId) != 0) {
+                remoteIds.includeAccount(accountId);
+                remoteIds.getIds(donorSite).addAll(accountId, evictedIds);
+            }
+        }
+    }
+
+    /** Marks as evicted the ids that an adopted snapshot has for this site. */
+    public void evictPredecessorIds() {
+        EvictedIds predecessorIds = remoteIds.getIds(settings.site());
+        for (int accountId = 0; accountId < remoteIds.getAccountCount(); accountId++) {
+            long highestId = predecessorIds.getHighestId(accountId);
+            if (highestId != 0) {
+                raiseHighestId(accountId, highestId);
+                evictedIds.addAll(accountId, predecessorIds);
+            }
         }
     }
 

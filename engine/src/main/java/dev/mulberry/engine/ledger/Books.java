@@ -145,6 +145,20 @@ public final class Books {
         return new Treaps(table, FORMAT_1_POSTING_ROOT, postings, firstColumn);
     }
 
+    /** Clears all that does not follow from the postings: the waiting orders, the policy's columns and the queue. */
+    void clearLocalState() {
+        while (hasReplenishedBook()) {
+            takeReplenishedBook();
+        }
+        for (int book = NO_ROW + 1; book <= rows.getLastRow(); book++) {
+            table.setInt(book, ORDER_ROOT, NO_ROW);
+            table.setInt(book, CLAIM_COUNT, 0);
+            for (int column = PARKING_REVIEW_NANOS; column < LAYOUT.getWidth(); column++) {
+                table.set(book, column, 0);
+            }
+        }
+    }
+
     void addIssuedQuantity(int book, long delta) {
         Cells.add(getWritableAddress(book), ISSUED_QUANTITY, delta);
     }

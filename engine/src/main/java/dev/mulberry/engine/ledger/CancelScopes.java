@@ -81,6 +81,15 @@ public final class CancelScopes extends RequestRows {
         }
     }
 
+    /** Forgets which mass cancels were logged by the other site whose snapshot this is. */
+    void clearLocalState() {
+        for (int scope = NO_ROW + 1; scope <= getLastRow(); scope++) {
+            for (int site = 0; isLive(scope) && site < MAX_SITE_COUNT; site++) {
+                table.set(scope, LOCAL_WATERMARKS + site, 0);
+            }
+        }
+    }
+
     public long getWatermark(int scope, int site) {
         return table.get(scope, WATERMARKS + site);
     }

@@ -250,6 +250,14 @@ public final class Escrow {
         updateThreshold(posting);
     }
 
+    /** Drops the locks and flags that another site had for a posting of its snapshot, and weighs it for this site. */
+    void clearLocalState(int posting) {
+        addBalance(posting, LOCKED_SHARE, -getBalance(posting, LOCKED_SHARE));
+        addBalance(posting, LOCKED_RESERVE, -getBalance(posting, LOCKED_RESERVE));
+        postings.setFlag(posting, Postings.FLAG_SUSPENDED | Postings.FLAG_STOPPED | Postings.FLAG_AWAITS_SWEEP, false);
+        restoreWeights(posting);
+    }
+
     /** Retires what is left and deletes the posting. */
     void closePosting(int posting) {
         if (hasUndecidedMove(posting)) {

@@ -146,6 +146,11 @@ public final class EventLog {
         appendBeforeAcknowledgement(acknowledgement);
     }
 
+    /** Has an IMPORTED event logged as soon as possible, for events that came in a snapshot. */
+    public void requireAcknowledgement() {
+        acknowledgementUrgency = ACKNOWLEDGE_NOW;
+    }
+
     public boolean isAcknowledgementDue() {
         return acknowledgementUrgency == ACKNOWLEDGE_NOW;
     }

@@ -83,11 +83,15 @@ final class PendingOverflow extends RequestRows {
         }
     }
 
-    void removeRequest(int request, boolean isTombstone) {
+    void removeWaitingCancel(int request) {
         if (links.getInt(request, LIST) != NO_LIST) {
             waitingCancels.remove(links.getInt(request, LIST), request);
             links.setInt(request, LIST, NO_LIST);
         }
+    }
+
+    void removeRequest(int request, boolean isTombstone) {
+        removeWaitingCancel(request);
         int target = links.getInt(request, TARGET_ROW);
         table.addInt(target, REQUEST_COUNT, -1);
         table.addInt(target, TOMBSTONE_COUNT, isTombstone ? -1 : 0);

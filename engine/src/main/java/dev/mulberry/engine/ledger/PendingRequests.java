@@ -276,6 +276,25 @@ public final class PendingRequests extends RequestRows {
         return getOwner(request) == localSite ? request : NO_ROW;
     }
 
+    /** Drops the reviews and waits of another site, whose snapshot this is. */
+    void clearLocalState() {
+        unfinishedAcknowledgements = Sites.EMPTY_SET;
+        while (hasQueuedReview()) {
+            takeQueuedReview();
+        }
+        for (RowQueue waits : waitQueues) {
+            while (!waits.isEmpty()) {
+                waits.removeHead();
+            }
+        }
+        for (int request = NO_ROW + 1; request <= getLastRow(); request++) {
+            if (isLive(request)) {
+                setFlag(request, Sites.ALL, false);
+                overflow.removeWaitingCancel(request);
+            }
+        }
+    }
+
     /** Queues the amends that a closure has passed to this site: the started reductions, and then the others in log order. */
     void queueInheritedAmends() {
         IntStream.rangeClosed(NO_ROW + 1, getLastRow())

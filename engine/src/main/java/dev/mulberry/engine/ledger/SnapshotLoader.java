@@ -21,6 +21,22 @@ public final class SnapshotLoader {
         state.store().countRestoredRows();
     }
 
+    /** Removes from the ledger of another site's snapshot all that only that site had, apart from its orders. */
+    public static void clearLocalState(ShardState state) {
+        Postings postings = state.postings();
+        for (int row = 1; row <= postings.getLastRow(); row++) {
+            if (postings.isLive(row)) {
+                state.escrow().clearLocalState(row);
+            }
+        }
+        while (postings.hasQueuedReview()) {
+            postings.takeQueuedReview();
+        }
+        state.books().clearLocalState();
+        state.pending().clearLocalState();
+        state.withdrawals().getScopes().clearLocalState();
+    }
+
     private static void sumRetiredQuantities(Postings postings, Escrow escrow) {
         for (int row = 1; row <= postings.getLastRow(); row++) {
             if (postings.isLive(row)) {

@@ -25,6 +25,7 @@ public final class Tombstones {
         }
         state.requests()
                 .addTombstone(tombstone.getAccountId(), tombstone.getTargetRequestId(), tombstone.getInstrumentId());
+        state.requests().getRemoteIds().addTombstone(tombstone.getAccountId(), tombstone.getTargetRequestId());
     }
 
     /** A replacement site can import a tombstone before its predecessor's events of the target, so its entry is no proof. */

@@ -5,8 +5,11 @@ import static dev.mulberry.engine.state.Table.NO_ROW;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.ledger.Books;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.matching.Order;
+import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.report.OpenRequest;
 import dev.mulberry.engine.state.RequestRows;
 import dev.mulberry.engine.state.RowLayout;
@@ -95,6 +98,24 @@ final class RemoteOrders extends RequestRows {
         partialFill.filled = event.get(EventField.FILLED_QUANTITY);
         partialFill.remaining = event.get(EventField.REMAINING_QUANTITY);
         partialFill.present = partialFill.remaining != 0;
+    }
+
+    /** Adds the waiting orders of {@code donorSite}, whose state this is. */
+    void addDonorOrders(int donorSite, WaitingOrders orders) {
+        Order order = new Order();
+        for (int waiting = NO_ROW + 1; waiting <= orders.getLastRow(); waiting++) {
+            if (orders.isLive(waiting)) {
+                orders.loadOrder(waiting, order);
+                Side side = Books.getOppositeSide(state.books().getPostingSide(order.getBook()));
+                int row = insertRequest(order.getAccountId(), order.getRequestId(), order.getInstrumentId());
+                table.setInt(row, ORIGIN, donorSite);
+                table.setInt(row, TRANSITION_COUNT, state.transitions().getCount());
+                table.setInt(row, SIDE, side.value());
+                table.set(row, PRICE, Math.abs(order.getLimitRank()));
+                table.set(row, FILLED, order.getFilled());
+                table.set(row, REMAINING, order.getRemaining());
+            }
+        }
     }
 
     /** Must follow the last event of each import. */

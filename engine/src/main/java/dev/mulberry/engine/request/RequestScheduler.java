@@ -179,6 +179,9 @@ public final class RequestScheduler {
 
     /** Sees every imported event after the ledger has applied it. Orders are not in the ledger. */
     public void onImportedEvent(int origin, Event event) {
+        if (origin != state.getLocalSite() && startsRequest(event)) {
+            state.requests().getRemoteIds().addId(origin, event.getAccountId(), event.getRequestId());
+        }
         EventType type = event.getType();
         if (origin != state.getLocalSite()
                 && (type == EventType.FILL || type == EventType.IMPORTED || type == EventType.REPRICED)) {
@@ -195,6 +198,7 @@ public final class RequestScheduler {
         operatorCutoffs.onImportedEvent(origin, event);
         remoteOrders.onImportedEvent(origin, event);
         consumeEarlyCancel(event);
+
         if (event.getType() == EventType.CANCEL_PENDING) {
             request.reset(
                     event.getAccountId(), event.getRequestId(), event.getInstrumentId(), event.getTargetRequestId());
@@ -214,6 +218,32 @@ public final class RequestScheduler {
             // A replacement must not run again what its predecessor ran.
             state.requests().markEvicted(event.getAccountId(), event.getRequestId());
         }
+    }
+
+    /** Turns what {@code donorSite} keeps for its own orders and timers into what another site would have imported. */
+    public void convertDonorState(int donorSite) {
+        remoteOrders.addDonorOrders(donorSite, orders);
+        withdrawnRows.restartTimeouts();
+    }
+
+    /** Applies this site's early cancels to the postings of an adopted snapshot, and has everything swept and reviewed. */
+    public void reviewAdoptedState() {
+        for (int posting = NO_ROW + 1; posting <= postings.getLastRow(); posting++) {
+            if (postings.isLive(posting)) {
+                int accountId = postings.getAccountId(posting);
+                long cancelId = earlyCancels.removeCancel(
+                        accountId, postings.getRequestId(posting), postings.getInstrumentId(posting));
+                if (cancelId != EarlyCancels.ABSENT) {
+                    withdrawnRows.stopPosting(posting, cancelId);
+                }
+                if (postings.getAccountLists().getHead(accountId) == posting) {
+                    accountWithdrawals.onImportedPosting(accountId);
+                    sweep.startSweep(accountId);
+                }
+            }
+        }
+        sweep.startSweep(Withdrawals.ALL_ACCOUNTS);
+        restartScans();
     }
 
     public void onImportFinished() {
@@ -434,7 +464,7 @@ public final class RequestScheduler {
                 if (state.controls().getInstruments().isDelisted(event.getInstrumentId())) {
                     sweep.startSweep(event.getAccountId());
                 }
-                accountWithdrawals.onImportedPosting(event);
+                accountWithdrawals.onImportedPosting(event.getAccountId());
                 rules5MassCancels.coverByAwaitedMassCancels(event);
             }
             default -> {}

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * An immutable capture of a {@link StateStore}, for one use on any thread. {@link #writeTo}, {@link #computeHash} and
@@ -29,10 +30,12 @@ public final class StateSnapshot implements AutoCloseable {
     StateSnapshot(
             SortedMap<String, StateStore.ScalarAccessor> scalars,
             SortedMap<String, SmallTable> smallTables,
-            SortedMap<String, Table> tables) {
-        this.scalars = captureParts(scalars, scalar -> scalar.getter().getAsLong());
-        this.smallTables = captureParts(smallTables, SmallTable::copy);
-        this.tables = captureParts(tables, Table::capture);
+            SortedMap<String, Table> tables,
+            Predicate<String> nameFilter) {
+        this.scalars =
+                captureParts(scalars, nameFilter, scalar -> scalar.getter().getAsLong());
+        this.smallTables = captureParts(smallTables, nameFilter, SmallTable::copy);
+        this.tables = captureParts(tables, nameFilter, Table::capture);
     }
 
     /** Writes the state and leaves {@code output} open. */
@@ -78,8 +81,10 @@ public final class StateSnapshot implements AutoCloseable {
         }
     }
 
-    private static <T, C> List<Named<C>> captureParts(SortedMap<String, T> parts, Function<T, C> capture) {
+    private static <T, C> List<Named<C>> captureParts(
+            SortedMap<String, T> parts, Predicate<String> nameFilter, Function<T, C> capture) {
         return parts.entrySet().stream()
+                .filter(part -> nameFilter.test(part.getKey()))
                 .map(part -> new Named<>(part.getKey(), capture.apply(part.getValue())))
                 .toList();
     }

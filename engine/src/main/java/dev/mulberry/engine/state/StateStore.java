@@ -11,6 +11,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,7 +97,23 @@ public final class StateStore {
     }
 
     public StateSnapshot captureSnapshot() {
-        return new StateSnapshot(scalars, smallTables, tables);
+        return captureSnapshot(_ -> true);
+    }
+
+    /** Captures only the parts whose names pass {@code nameFilter}. */
+    public StateSnapshot captureSnapshot(Predicate<String> nameFilter) {
+        return new StateSnapshot(scalars, smallTables, tables, nameFilter);
+    }
+
+    public List<String> listPartNames() {
+        return Stream.of(scalars, smallTables, tables)
+                .flatMap(parts -> parts.keySet().stream())
+                .toList();
+    }
+
+    /** Fills some parts of this store. A {@link #restore} of all others must follow. */
+    public void restoreParts(InputStream input) throws IOException {
+        new SnapshotReader(this, input).readSnapshot();
     }
 
     public boolean hasOpenSnapshot() {

@@ -138,6 +138,11 @@ public final class Table {
         return (alignedWidth - width <= width / 4 ? alignedWidth : width) * Long.BYTES;
     }
 
+    /** Returns a row from which all cells are 0. */
+    public int getRowLimit() {
+        return Math.toIntExact((long) pageCount << pageShift);
+    }
+
     int getWidth() {
         return width;
     }

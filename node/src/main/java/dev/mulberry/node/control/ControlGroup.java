@@ -87,9 +87,9 @@ final class ControlGroup implements ReplicatedStateMachine {
     }
 
     @Override
-    public Runnable readSnapshot(InputStream input) throws IOException {
+    public LoadedState readSnapshot(InputStream input) throws IOException {
         ChangeLog restored = readChanges(input);
-        return () -> log = restored;
+        return new LoadedState(() -> log = restored, List.of());
     }
 
     static ChangeLog readChanges(InputStream input) throws IOException {

@@ -7,6 +7,11 @@ package dev.mulberry.node.reference;
 public record RestrictionVersion(int sequenceA, int sequenceB, int sequenceC) {
     public static final RestrictionVersion INITIAL = new RestrictionVersion(0, 0, 0);
 
+    /** Returns whether this version has every change of {@code other}. */
+    public boolean includes(RestrictionVersion other) {
+        return sequenceA >= other.sequenceA && sequenceB >= other.sequenceB && sequenceC >= other.sequenceC;
+    }
+
     public RestrictionVersion withChange(int site, int sequence) {
         return new RestrictionVersion(
                 Math.max(sequenceA, site == 0 ? sequence : 0),

@@ -6,7 +6,9 @@ import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.storage.history.EventBatch;
 import dev.mulberry.storage.history.HistoryEvent;
+import dev.mulberry.storage.history.IndexAndHash;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.agrona.DirectBuffer;
@@ -53,6 +55,9 @@ final class BackgroundApplier implements ApplyExecutor.Job {
 
     /** Null unless the executor owns the state machine. */
     private ApplyExecutor.@Nullable Submission submission;
+
+    /** The positions of a site snapshot that the open batch has adopted, or none. */
+    private List<IndexAndHash> inheritedPositions = List.of();
 
     private boolean collecting;
     private boolean batchOpen;
@@ -124,6 +129,17 @@ final class BackgroundApplier implements ApplyExecutor.Job {
             eventsByOrigin[origin].add(event);
         } else {
             history.appendAppliedEvent(origin, event);
+        }
+    }
+
+    /** Records the adoption of a site snapshot, on the thread that owns the state machine. */
+    void inheritEventsThrough(List<IndexAndHash> positions) {
+        if (batchOpen) {
+            // The batch's earlier events precede the positions, and are fetched with the others.
+            Arrays.stream(eventsByOrigin).forEach(EventBatch::clear);
+            inheritedPositions = positions;
+        } else {
+            history.inheritEventsThrough(positions);
         }
     }
 
@@ -203,6 +219,10 @@ final class BackgroundApplier implements ApplyExecutor.Job {
     private void closeBatch() {
         batchOpen = false;
         overdue = false;
+        if (!inheritedPositions.isEmpty()) {
+            history.inheritEventsThrough(inheritedPositions);
+            inheritedPositions = List.of();
+        }
         for (int origin = 0; origin < eventsByOrigin.length; origin++) {
             if (eventsByOrigin[origin].getEventCount() > 0) {
                 history.appendAppliedEvents(origin, eventsByOrigin[origin]);

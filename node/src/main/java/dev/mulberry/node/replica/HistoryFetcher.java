@@ -21,6 +21,7 @@ final class HistoryFetcher {
     private record PeerLog(int peerId, int origin) {}
 
     private static final int ARCHIVE_REQUESTS_PER_PEER = 4;
+    private static final int MAX_REMOTE_BACKOFF_SHIFT = 2;
 
     /** A peer is unresponsive after this many requests for a log's first event. */
     private static final int START_REQUESTS_PER_PEER = 8;
@@ -32,6 +33,7 @@ final class HistoryFetcher {
     private final Map<Integer, Integer> archiveRequestCountsByOrigin = new HashMap<>();
     private long timeoutCount;
     private int rangeCount;
+    private int unansweredRemoteCount;
     private boolean awaitingAnswer;
     private long requestDeadlineNanos;
 
@@ -47,7 +49,9 @@ final class HistoryFetcher {
     /** Sends one of {@code requests}, if there is one. */
     void sendRequest(List<HistoryRequest> requests, long nowNanos) {
         requestDeadlineNanos = nowNanos + StateTransfers.RETRY_NANOS;
-        List<Integer> peerIds = replica.getPeerIds();
+        List<Integer> remoteIds = replica.getCrossSiteTransfers().getSourceIds();
+        List<Integer> peerIds =
+                Stream.concat(replica.getPeerIds().stream(), remoteIds.stream()).toList();
         if (peerIds.isEmpty() || requests.isEmpty()) {
             return;
         }
@@ -62,7 +66,11 @@ final class HistoryFetcher {
         rangeCount = requests.size();
         int peerId = peerIds.get(Math.floorMod(timeoutCount, peerIds.size()));
         HistoryRequest request = requests.get(Math.floorMod(timeoutCount / peerIds.size(), requests.size()));
-        if (request.fromIndex() == 1) {
+        if (remoteIds.contains(peerId)) {
+            // On a congested link, a repeated request would add another window of pages to the queue.
+            requestDeadlineNanos = nowNanos
+                    + (CrossSiteTransfers.RETRY_NANOS << Math.min(unansweredRemoteCount++, MAX_REMOTE_BACKOFF_SHIFT));
+        } else if (request.fromIndex() == 1) {
             startRequestCounts.merge(new PeerLog(peerId, request.origin()), 1, Integer::sum);
         }
         replica.sendTransferMessage(peerId, request);
@@ -70,6 +78,7 @@ final class HistoryFetcher {
 
     void onProgress() {
         awaitingAnswer = false;
+        unansweredRemoteCount = 0;
         requestDeadlineNanos = 0;
     }
 

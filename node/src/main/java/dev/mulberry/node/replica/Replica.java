@@ -122,6 +122,21 @@ public final class Replica implements ApplyScheduler.Backlog {
         backgroundApplier.appendEvent(origin, event);
     }
 
+    /**
+     * Continues the history after {@code positions}, to which the state machine has just jumped by adopting another site's snapshot. A
+     * leader stops serving for a moment, so that its services start again from there.
+     */
+    public void inheritEventsThrough(List<IndexAndHash> positions) {
+        backgroundApplier.inheritEventsThrough(positions);
+        if (leader) {
+            updateLeadership();
+        }
+    }
+
+    public CrossSiteTransfers getCrossSiteTransfers() {
+        return transfers.getCrossSiteTransfers();
+    }
+
     /** Makes the state machine safe to read, by finishing any entries that it is applying in the background. */
     public void acquireStateMachine() {
         backgroundApplier.finishBatch();
@@ -227,6 +242,11 @@ public final class Replica implements ApplyScheduler.Backlog {
             requestPoll();
             transfers.onMessage(senderId, TransferCodec.decode(buffer, offset, length), nowNanos);
         }
+    }
+
+    void onRemoteTransferMessage(int senderId, DirectBuffer buffer, int offset, int length, long nowNanos) {
+        requestPoll();
+        transfers.onRemoteMessage(senderId, TransferCodec.decode(buffer, offset, length), nowNanos);
     }
 
     long proposeEntries(long nowNanos) {
@@ -353,7 +373,7 @@ public final class Replica implements ApplyScheduler.Backlog {
     void installSnapshot(SnapshotImage image) {
         acquireStateMachine();
         if (raftGroup.installSnapshot(image.metadata())) {
-            image.installState().run();
+            image.state().installer().run();
             incrementCounter("snapshots_installed");
         }
     }
@@ -373,7 +393,7 @@ public final class Replica implements ApplyScheduler.Backlog {
             if (image == null) {
                 return SnapshotMetadata.EMPTY;
             }
-            image.installState().run();
+            image.state().installer().run();
             return image.metadata();
         } catch (CorruptDataException error) {
             LOGGER.warn("Group {} will be rebuilt from its peers: {}", group, error.getMessage());

@@ -139,6 +139,13 @@ final class ReplicaHistory {
         appendDeferredGaps();
     }
 
+    /** Defers the events before the site snapshot that the state machine has just adopted. The history is incomplete until that is durable. */
+    void inheritEventsThrough(List<IndexAndHash> positions) {
+        deferEventsThrough(positions, HistoryGap.Cause.INHERITED);
+        hasUnsyncedFetches = true;
+        requirePositions(positions);
+    }
+
     void requirePositions(List<IndexAndHash> positions) {
         Arrays.setAll(requiredIndexes, origin -> positions.get(origin).index());
         updateCompleteness();

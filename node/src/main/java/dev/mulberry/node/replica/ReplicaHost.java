@@ -66,6 +66,7 @@ public final class ReplicaHost implements Loop {
     private final ReplayExecutor historyExecutor;
     private final LogMemoryBudget memoryBudget;
     private final StorageMonitor storageMonitor = new StorageMonitor(this, replicas);
+    private final HistoryIndexer historyIndexer = new HistoryIndexer(this, replicas);
     private final FailureDetector failureDetector = new FailureDetector(this::onPeerSuspected);
     private @Nullable WalAppender appender;
     private @Nullable Checkpointer checkpointer;
@@ -118,6 +119,10 @@ public final class ReplicaHost implements Loop {
                 failureDetector.recordMessage(Address.getNodeId(source), nowNanos);
             }
             replica.onMessage(Address.getNodeId(source), buffer, offset, length, nowNanos);
+        } else if (replica != null
+                && group != Topology.CONTROL_GROUP
+                && MessageHeaders.getSchemaId(buffer, offset, length) != RaftGroup.SCHEMA_ID) {
+            replica.onRemoteTransferMessage(Address.getNodeId(source), buffer, offset, length, getNowNanos());
         }
     }
 
@@ -142,6 +147,7 @@ public final class ReplicaHost implements Loop {
         getCheckpointer().poll(nowNanos);
         long deadlineNanos = Math.min(isMaintained ? nextMaintenanceNanos : nowNanos, failureDetector.poll(nowNanos));
 
+        deadlineNanos = Math.min(deadlineNanos, historyIndexer.poll(nowNanos));
         loop.recordDuration(Stage.MAINTAIN, getNowNanos() - nowNanos);
         deadlineNanos = Math.min(deadlineNanos, pipeline.runStages(getAppender()));
         return Math.min(deadlineNanos, backgroundScheduler.poll());

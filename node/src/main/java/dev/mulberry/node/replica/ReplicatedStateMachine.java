@@ -22,6 +22,14 @@ public interface ReplicatedStateMachine {
         default void discard() {}
     }
 
+    /**
+     * A snapshot that has been read.
+     *
+     * @param installer runs on the loop, and replaces the live state with the one read
+     * @param inheritedPositions the end of each origin log in the snapshot that the whole site started from, or none
+     */
+    record LoadedState(Runnable installer, List<IndexAndHash> inheritedPositions) {}
+
     /** Shows an entry shortly before {@link #apply}, as a hint for prefetching. Returns whether to show the next one now too. */
     default boolean announceEntry(DirectBuffer entry, int offset, int length) {
         return false;
@@ -38,12 +46,8 @@ public interface ReplicatedStateMachine {
     /** Captures the current state in a time that does not grow noticeably with its size. */
     Snapshot captureSnapshot();
 
-    /**
-     * Reads a snapshot on a background thread, without touching the live state.
-     *
-     * @return the step, run on the loop, that replaces the live state with the one read
-     */
-    Runnable readSnapshot(InputStream input) throws IOException;
+    /** Reads a snapshot on a background thread, without touching the live state. */
+    LoadedState readSnapshot(InputStream input) throws IOException;
 
     /** Returns to the empty state, because the replica was removed from its group. */
     void resetState();

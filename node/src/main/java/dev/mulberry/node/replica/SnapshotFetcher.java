@@ -1,12 +1,7 @@
 package dev.mulberry.node.replica;
 
-import dev.mulberry.node.replica.TransferMessage.SnapshotData;
-import dev.mulberry.node.replica.TransferMessage.SnapshotOffer;
-import dev.mulberry.node.replica.TransferMessage.SnapshotRequest;
 import dev.mulberry.node.runtime.Loop;
-import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.storage.history.HistoryGap;
-import dev.mulberry.storage.snapshot.SnapshotChunk;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -19,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * committed entry, which the snapshot would discard, so it first stores the events that it has missed.
  */
 final class SnapshotFetcher {
-    private static final long OFFER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     /** An attempt ends when no leader has asked for it for this long. */
     private static final long ABANDON_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -35,12 +29,9 @@ final class SnapshotFetcher {
     private final SnapshotFile file;
     private final ReplicaHistory history;
     private Step step = Step.DOWNLOADING;
-    private int leaderId = NodeId.NONE;
+    private @Nullable SnapshotDownload download;
     private long abandonNanos;
-    private long minIndex;
-    private long snapshotId;
-    private long fileOffset;
-    private long requestDeadlineNanos;
+
     private @Nullable SnapshotImage image;
 
     SnapshotFetcher(Replica replica, SnapshotFile file, ReplicaHistory history) {
@@ -59,23 +50,17 @@ final class SnapshotFetcher {
 
     void onSnapshotRequired(int currentLeaderId, long nowNanos) {
         abandonNanos = nowNanos + ABANDON_TIMEOUT_NANOS;
-        if (step == Step.DOWNLOADING && currentLeaderId != leaderId) {
-            leaderId = currentLeaderId;
-            minIndex = 0;
-            fileOffset = 0;
-            requestDeadlineNanos = 0;
+        if (step == Step.DOWNLOADING && (download == null || download.getSourceId() != currentLeaderId)) {
+            download = new SnapshotDownload(replica, file, currentLeaderId, StateTransfers.RETRY_NANOS, _ -> {
+                step = Step.WAITING_FOR_DISK;
+                file.readIncoming(this::onImageRead);
+            });
         }
     }
 
     void onMessage(int senderId, TransferMessage message, long nowNanos) {
-        if (step != Step.DOWNLOADING || senderId != leaderId) {
-            return;
-        }
-        if (message instanceof SnapshotOffer(long offeredIndex)) {
-            minIndex = offeredIndex;
-            requestDeadlineNanos = nowNanos + OFFER_POLL_NANOS;
-        } else if (message instanceof SnapshotData(SnapshotChunk chunk) && chunk.offset() == fileOffset) {
-            storeChunk(chunk);
+        if (step == Step.DOWNLOADING && download != null) {
+            download.onMessage(senderId, message, nowNanos);
         }
     }
 
@@ -86,32 +71,11 @@ final class SnapshotFetcher {
         if (nowNanos >= abandonNanos) {
             cancel();
         } else if (step == Step.DOWNLOADING) {
-            if (nowNanos >= requestDeadlineNanos) {
-                replica.sendTransferMessage(leaderId, new SnapshotRequest(minIndex, fileOffset));
-                requestDeadlineNanos = nowNanos + StateTransfers.RETRY_NANOS;
-            }
-            return requestDeadlineNanos;
+            return Math.min(abandonNanos, Objects.requireNonNull(download).poll(nowNanos));
         } else if (history.isComplete()) {
             commitImage(Objects.requireNonNull(image));
         }
         return abandonNanos;
-    }
-
-    private void storeChunk(SnapshotChunk chunk) {
-        requestDeadlineNanos = 0;
-        if (fileOffset > 0 && chunk.snapshotId() != snapshotId) {
-            fileOffset = 0;
-            return;
-        }
-        snapshotId = chunk.snapshotId();
-        fileOffset += chunk.bytes().length;
-        step = Step.WAITING_FOR_DISK;
-        if (fileOffset < chunk.totalBytes()) {
-            file.writeIncomingChunk(chunk, () -> advanceTo(Step.DOWNLOADING));
-        } else {
-            file.writeIncomingChunk(chunk, () -> {});
-            file.readIncoming(this::onImageRead);
-        }
     }
 
     private void onImageRead(Optional<SnapshotImage> received) {
@@ -122,6 +86,8 @@ final class SnapshotFetcher {
             image = received.get();
             if (replica.getRaftGroup().getLastIndex() == 0) {
                 history.deferEventsThrough(image.historyPositions(), HistoryGap.Cause.DEFERRED);
+            } else if (!image.state().inheritedPositions().isEmpty()) {
+                history.deferEventsThrough(image.state().inheritedPositions(), HistoryGap.Cause.INHERITED);
             }
             history.requirePositions(image.historyPositions());
         }

@@ -109,6 +109,16 @@ final class SnapshotFile {
                 callback);
     }
 
+    /** Like {@link #readIncoming}, for another site's snapshot. {@code stateReader} gets the state machine's part. */
+    <T> void readIncomingState(SnapshotStore.ContentReader<T> stateReader, Consumer<Optional<T>> callback) {
+        executor.submit(
+                () -> catchDamage(() -> store.readIncoming(group, input -> {
+                    SnapshotImage.readHeader(input);
+                    return stateReader.readFrom(input);
+                })),
+                callback);
+    }
+
     void commitIncoming(long index, Runnable onDurable) {
         replaceFile(index, () -> store.commitIncoming(group), onDurable);
     }

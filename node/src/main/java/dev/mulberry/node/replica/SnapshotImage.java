@@ -14,9 +14,11 @@ import java.util.List;
  * A snapshot that has been read and not yet installed, and the layout of a snapshot's contents.
  *
  * @param historyPositions the end of each origin log at the snapshot's index
- * @param installState replaces the state machine's live state with the snapshot's
  */
-record SnapshotImage(SnapshotMetadata metadata, List<IndexAndHash> historyPositions, Runnable installState) {
+record SnapshotImage(
+        SnapshotMetadata metadata, List<IndexAndHash> historyPositions, ReplicatedStateMachine.LoadedState state) {
+    record Header(SnapshotMetadata metadata, List<IndexAndHash> historyPositions) {}
+
     private static final int FORMAT_VERSION = 1;
 
     /** Returns the writer that serializes a captured state in the background. */
@@ -38,6 +40,12 @@ record SnapshotImage(SnapshotMetadata metadata, List<IndexAndHash> historyPositi
     }
 
     static SnapshotImage readFrom(InputStream input, ReplicatedStateMachine stateMachine) throws IOException {
+        Header header = readHeader(input);
+        return new SnapshotImage(header.metadata(), header.historyPositions(), stateMachine.readSnapshot(input));
+    }
+
+    /** Reads up to the state machine's part. */
+    static Header readHeader(InputStream input) throws IOException {
         DataInputStream header = new DataInputStream(input);
         int version = header.readUnsignedShort();
         if (version != FORMAT_VERSION) {
@@ -48,6 +56,6 @@ record SnapshotImage(SnapshotMetadata metadata, List<IndexAndHash> historyPositi
         for (int remaining = header.readUnsignedByte(); remaining > 0; remaining--) {
             positions.add(new IndexAndHash(header.readLong(), header.readLong()));
         }
-        return new SnapshotImage(metadata, positions, stateMachine.readSnapshot(input));
+        return new Header(metadata, positions);
     }
 }

@@ -8,7 +8,6 @@ import dev.mulberry.node.replica.TransferMessage.HistoryRequest;
 import dev.mulberry.node.replica.TransferMessage.SnapshotData;
 import dev.mulberry.node.replica.TransferMessage.SnapshotOffer;
 import dev.mulberry.node.replica.TransferMessage.SnapshotRequest;
-import dev.mulberry.node.runtime.Loop;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +21,7 @@ final class StateTransfers {
     private final SnapshotFile snapshotFile;
     private final ReplicaHistory history;
     private final TransferServer server;
+    private final CrossSiteTransfers crossSite;
     private @Nullable SnapshotFetcher fetcher;
 
     StateTransfers(
@@ -36,10 +36,33 @@ final class StateTransfers {
         this.snapshotFile = snapshotFile;
         this.history = history;
         this.server = new TransferServer(replica, host, snapshotFile, history);
+        this.crossSite = new CrossSiteTransfers(replica, host, snapshotFile);
+    }
+
+    CrossSiteTransfers getCrossSiteTransfers() {
+        return crossSite;
     }
 
     boolean isFetchingSnapshot() {
-        return fetcher != null;
+        return fetcher != null || crossSite.hasDownload();
+    }
+
+    /** Handles a message from another site. Anyone there may read this replica's state, but only a current source may add to it. */
+    void onRemoteMessage(int senderId, @Nullable TransferMessage message, long nowNanos) {
+        if (message == null) {
+            replica.incrementCounter("malformed_messages");
+            return;
+        }
+        switch (message) {
+            case SnapshotOffer _, SnapshotData _ -> crossSite.onSnapshotMessage(senderId, message, nowNanos);
+            case SnapshotRequest _, HistoryRequest _, ArchiveRequest _ -> onMessage(senderId, message, nowNanos);
+            case HistoryData _, HistoryExpired _ -> {
+                if (crossSite.getSourceIds().contains(senderId)) {
+                    onMessage(senderId, message, nowNanos);
+                }
+            }
+            case HistoryMissing _ -> {}
+        }
     }
 
     void onMessage(int senderId, @Nullable TransferMessage message, long nowNanos) {
@@ -73,7 +96,7 @@ final class StateTransfers {
 
     long poll(long nowNanos) {
         if (fetcher == null) {
-            return Loop.NO_DEADLINE;
+            return crossSite.poll(nowNanos);
         }
         long deadlineNanos = fetcher.poll(nowNanos);
         if (fetcher.isFinished()) {

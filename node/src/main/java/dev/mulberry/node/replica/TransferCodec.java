@@ -1,5 +1,6 @@
 package dev.mulberry.node.replica;
 
+import dev.mulberry.node.reference.RestrictionVersion;
 import dev.mulberry.node.replica.TransferMessage.ArchiveRequest;
 import dev.mulberry.node.replica.TransferMessage.HistoryData;
 import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
@@ -55,12 +56,16 @@ final class TransferCodec {
                         .wrapAndApplyHeader(buffer, 0, header)
                         .minIndex(minIndex)
                         .limit();
-            case SnapshotData(SnapshotChunk chunk) ->
+            case SnapshotData(SnapshotChunk chunk, long referenceVersion, RestrictionVersion restrictions) ->
                 new SnapshotDataEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
                         .snapshotId(chunk.snapshotId())
                         .totalBytes(chunk.totalBytes())
                         .fileOffset(chunk.offset())
+                        .referenceVersion(referenceVersion)
+                        .restrictionSequenceA(restrictions.sequenceA())
+                        .restrictionSequenceB(restrictions.sequenceB())
+                        .restrictionSequenceC(restrictions.sequenceC())
                         .putBytes(chunk.bytes(), 0, chunk.bytes().length)
                         .limit();
             case HistoryRequest(int origin, long fromIndex) ->
@@ -162,7 +167,12 @@ final class TransferCodec {
         byte[] bytes = new byte[view.capacity()];
         view.getBytes(0, bytes);
         return new SnapshotData(
-                new SnapshotChunk(decoder.snapshotId(), decoder.totalBytes(), decoder.fileOffset(), bytes));
+                new SnapshotChunk(decoder.snapshotId(), decoder.totalBytes(), decoder.fileOffset(), bytes),
+                decoder.referenceVersion(),
+                new RestrictionVersion(
+                        decoder.restrictionSequenceA(),
+                        decoder.restrictionSequenceB(),
+                        decoder.restrictionSequenceC()));
     }
 
     private static @Nullable HistoryData decodeHistory(HistoryDataDecoder decoder) {

@@ -1,5 +1,6 @@
 package dev.mulberry.node.replica;
 
+import dev.mulberry.node.reference.RestrictionVersion;
 import dev.mulberry.storage.history.HistoryEvent;
 import dev.mulberry.storage.history.IndexAndHash;
 import dev.mulberry.storage.snapshot.SnapshotChunk;
@@ -16,7 +17,9 @@ sealed interface TransferMessage {
     /** Names the index from which the leader's retained log continues. A snapshot there is being written. */
     record SnapshotOffer(long minIndex) implements TransferMessage {}
 
-    record SnapshotData(SnapshotChunk chunk) implements TransferMessage {}
+    /** {@code referenceVersion} and {@code restrictions} are those of the sender's reference data, which another site needs. */
+    record SnapshotData(SnapshotChunk chunk, long referenceVersion, RestrictionVersion restrictions)
+            implements TransferMessage {}
 
     record HistoryRequest(int origin, long fromIndex) implements TransferMessage {}
 

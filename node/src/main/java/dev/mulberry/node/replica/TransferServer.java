@@ -1,5 +1,6 @@
 package dev.mulberry.node.replica;
 
+import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.replica.TransferMessage.ArchiveRequest;
 import dev.mulberry.node.replica.TransferMessage.HistoryRequest;
 import dev.mulberry.node.replica.TransferMessage.SnapshotData;
@@ -63,11 +64,11 @@ final class TransferServer {
     private void sendChunk(int peerId, long fileOffset) {
         // The replica may have been removed while the read waited.
         if (snapshotFile.getDurableIndex() > 0) {
-            snapshotFile.readChunk(
-                    peerId,
-                    fileOffset,
-                    chunkBytes,
-                    chunk -> replica.sendTransferMessage(peerId, new SnapshotData(chunk)));
+            snapshotFile.readChunk(peerId, fileOffset, chunkBytes, chunk -> {
+                ReferenceData data = host.getNodeContext().getReferenceData();
+                replica.sendTransferMessage(
+                        peerId, new SnapshotData(chunk, data.getVersion(), data.getRestrictionVersion()));
+            });
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.mulberry.node.shard;
 
 import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.node.replica.CrossSiteTransfers;
 import dev.mulberry.node.runtime.BackgroundScheduler;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeContext;
@@ -34,6 +35,8 @@ public interface Shard {
 
     /** Returns the events up to the engine's position. A state transfer replaces it, so do not keep the reference. */
     ShardHistory getHistory();
+
+    CrossSiteTransfers getCrossSiteTransfers();
 
     /** Returns the Raft group, for its term, leader and configuration and for changes of leader or members. */
     RaftGroup getRaftGroup();

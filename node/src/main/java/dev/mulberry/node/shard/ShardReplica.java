@@ -8,6 +8,7 @@ import dev.mulberry.engine.event.HistoryPacker;
 import dev.mulberry.engine.event.ImportResult;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.state.StateSnapshot;
+import dev.mulberry.node.replica.CrossSiteTransfers;
 import dev.mulberry.node.replica.Replica;
 import dev.mulberry.node.replica.ReplicaHost;
 import dev.mulberry.node.replica.ReplicatedStateMachine;
@@ -110,6 +111,9 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
         if (isLeader()) {
             proposer.onEntryApplied(length);
         }
+        if (engine.hasStagedSiteSnapshot()) {
+            adoptSiteSnapshot();
+        }
     }
 
     @Override
@@ -162,9 +166,9 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     }
 
     @Override
-    public Runnable readSnapshot(InputStream input) throws IOException {
+    public LoadedState readSnapshot(InputStream input) throws IOException {
         ShardEngine restored = ShardEngine.readSnapshot(engineSettings, this, input);
-        return () -> replaceEngine(restored);
+        return new LoadedState(() -> replaceEngine(restored), restored.getInheritedPositions());
     }
 
     @Override
@@ -299,6 +303,11 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     }
 
     @Override
+    public CrossSiteTransfers getCrossSiteTransfers() {
+        return replica.getCrossSiteTransfers();
+    }
+
+    @Override
     public RaftGroup getRaftGroup() {
         return replica.getRaftGroup();
     }
@@ -380,6 +389,13 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
             throw new IllegalStateException(
                     "shard " + shardId + " cannot propose: leader=" + isLeader() + " length=" + length);
         }
+    }
+
+    private void adoptSiteSnapshot() {
+        engine.adoptSiteSnapshot(this).ifPresent(successor -> {
+            replaceEngine(successor);
+            replica.inheritEventsThrough(successor.getInheritedPositions());
+        });
     }
 
     private void replaceEngine(ShardEngine newEngine) {

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Everything that one leadership of a shard exchanges with the other two sites. It is discarded with the leadership. */
 final class LeaderSession {
@@ -41,6 +42,10 @@ final class LeaderSession {
     private final ShardImporter importer;
     private final SiteMembership membership;
     private final CommitMonitor commits;
+
+    /** Null at a site that replaces no other. */
+    private final @Nullable SnapshotJoin snapshotJoin;
+
     private long nextCheckNanos;
     private long intervalStartProposedBytes;
     private long checkProposedBytes;
@@ -85,6 +90,8 @@ final class LeaderSession {
         if (!membership.isIncarnationLogged()) {
             membership.proposeIncarnation();
         }
+        snapshotJoin =
+                shard.getNodeContext().getSiteIncarnation() > 0 ? new SnapshotJoin(shard, links, membership) : null;
         commits = new CommitMonitor(shard, nowNanos);
         rollbackCheck = new RollbackCheck(shard, links);
         rollbackCheck.evaluateAnswers();
@@ -181,7 +188,10 @@ final class LeaderSession {
             isHeartbeatDue = true;
         }
         earlyCancels.proposeQueuedCancels();
-        if (importer.importIfDue(nowNanos) || isHeartbeatDue) {
+        boolean hasImported = importer.importIfDue(nowNanos);
+        if (snapshotJoin != null && snapshotJoin.isHoldingImports()) {
+            snapshotJoin.proposeChunks();
+        } else if (hasImported || isHeartbeatDue) {
             isHeartbeatDue |= importer.advanceWindows();
         }
         long deadlineNanos = Math.min(Math.min(nextCheckNanos, importer.getDeadlineNanos()), pollExporters(nowNanos));
@@ -204,6 +214,9 @@ final class LeaderSession {
     void close() {
         for (Peer peer : peers) {
             peer.exporter.suspendSending();
+        }
+        if (snapshotJoin != null) {
+            snapshotJoin.close();
         }
         statusTable.publishStatuses(shard.getShardId(), List.of());
     }
@@ -244,6 +257,9 @@ final class LeaderSession {
         ticks.setLoadPressure(isHot ? 0 : shard.getLoopContext().getLoadPressure());
         importer.checkProgress(nowNanos);
         commits.checkProgress(nowNanos);
+        if (snapshotJoin != null) {
+            snapshotJoin.checkProgress(nowNanos);
+        }
         confirmations.chooseConfirmingSite(nowNanos);
         rollbackCheck.evaluateAnswers();
         for (Peer peer : peers) {

@@ -2,6 +2,7 @@ package dev.mulberry.node.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.node.reference.RestrictionVersion;
 import dev.mulberry.node.replica.TransferMessage.ArchiveRequest;
 import dev.mulberry.node.replica.TransferMessage.HistoryData;
 import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
@@ -23,7 +24,7 @@ class TransferCodecTest {
     private static final List<TransferMessage> MESSAGES = List.of(
             new SnapshotRequest(7, 4096),
             new SnapshotOffer(9),
-            new SnapshotData(new SnapshotChunk(3, 100, 50, new byte[] {1, 2, 3})),
+            new SnapshotData(new SnapshotChunk(3, 100, 50, new byte[] {1, 2, 3}), 8, new RestrictionVersion(4, 5, 6)),
             new HistoryRequest(2, 11),
             new ArchiveRequest(1, 12),
             new HistoryData(1, List.of(createEvent(5), createEvent(6))),

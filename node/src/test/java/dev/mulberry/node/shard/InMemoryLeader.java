@@ -3,6 +3,7 @@ package dev.mulberry.node.shard;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.settings.EngineSettings;
+import dev.mulberry.node.replica.CrossSiteTransfers;
 import dev.mulberry.storage.ManualExecutor;
 import dev.mulberry.storage.file.MemoryFileSystem;
 import dev.mulberry.storage.history.HistoryArchive;
@@ -68,5 +69,10 @@ public abstract class InMemoryLeader implements Shard, EngineListener {
     @Override
     public final boolean isLeader() {
         return true;
+    }
+
+    @Override
+    public CrossSiteTransfers getCrossSiteTransfers() {
+        throw new UnsupportedOperationException();
     }
 }

@@ -25,8 +25,11 @@ import dev.mulberry.simulator.runtime.Recorder;
 import dev.mulberry.simulator.runtime.Scheduler;
 import dev.mulberry.simulator.runtime.SimulatedNode;
 import java.time.Duration;
+import dev.mulberry.storage.history.IndexAndHash;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -57,6 +60,7 @@ public final class Checkers {
     private final OperatorCommands operatorCommands;
     private final OperatorChangeChecker operatorChangeChecker;
     private final List<SessionChecker> sessionCheckers = new ArrayList<>();
+    private final Set<TimestampChecker.ViewKey> viewsWithSnapshot = new HashSet<>();
     private final ClusterSettings settings;
     private final Scheduler scheduler;
     private final Recorder recorder;
@@ -209,6 +213,7 @@ public final class Checkers {
 
         @Override
         public void onEvent(int origin, long index, long runningHash, Event event) {
+            recordInheritedEvents();
             int site = shard.getNodeContext().getSite();
             ShardEngine engine = shard.getEngine();
             CommittedEvent committed = logs.recordApplication(site, shard.getShardId(), origin, index, runningHash);
@@ -218,17 +223,39 @@ public final class Checkers {
                         new EventId(shard.getShardId(), origin, position), runningHash, copyEvent(event));
                 checkCommit(site, committed);
             }
+            checkApplication(committed, engine.getFrontier());
+        }
+
+        /** Shows the checkers the events for which a replacement site has adopted a snapshot, as if it had imported them. */
+        private void recordInheritedEvents() {
+            if (getViewKey().siteIncarnation() == 0 || viewsWithSnapshot.contains(getViewKey())) {
+                return;
+            }
+            List<IndexAndHash> positions = shard.getEngine().getInheritedPositions();
+            if (positions.stream().anyMatch(position -> position.index() > 0)) {
+                viewsWithSnapshot.add(getViewKey());
+                recorder.recordOccurrence("shard.site_snapshots_adopted", getViewKey(), positions);
+                logs.recordSnapshotAdoption(getViewKey().site(), shard.getShardId(), positions)
+                        .forEach(committed -> checkApplication(committed, /* frontier= */ 0));
+            }
+        }
+
+        private void checkApplication(CommittedEvent committed, long frontier) {
+            ShardEngine engine = shard.getEngine();
+            Event event = committed.event();
             if (massCancelModel.recordApplication(getViewKey(), committed) && event.getType() == EventType.POSTED) {
                 postingsImportedInEntry.add(committed);
             }
             disconnectChecker.recordApplication(getViewKey(), committed);
             stoppedPostingChecker.recordApplication(getViewKey(), event, engine);
             operatorChangeChecker.checkApplication(getViewKey(), committed, engine);
-            timestampChecker.checkApplication(getViewKey(), origin, index, event, engine.getFrontier());
+            timestampChecker.checkApplication(
+                    getViewKey(), committed.id().origin(), committed.getIndex(), event, frontier);
         }
 
         @Override
         public void onEntryWork(int inputCount, long rowCount) {
+            recordInheritedEvents();
             postingsImportedInEntry.forEach(
                     posted -> massCancelChecker.checkImport(getViewKey(), posted, () -> isUnstopped(posted)));
             postingsImportedInEntry.clear();

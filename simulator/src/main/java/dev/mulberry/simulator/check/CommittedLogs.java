@@ -4,16 +4,16 @@ import static dev.mulberry.simulator.runtime.Violation.require;
 
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.site.Sites;
 import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.storage.history.IndexAndHash;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +36,10 @@ public final class CommittedLogs {
     private final Map<EventId, CommittedEvent> eventsById = new LinkedHashMap<>();
     private final Map<Integer, List<CommittedEvent>> eventsByAccount = new HashMap<>();
     private final Map<LogKey, List<CommittedEvent>> eventsByLog = new HashMap<>();
-    private final Set<EventId> importedIds = new HashSet<>();
+
+    /** The set of other sites that have committed each event, with one bit for each. */
+    private final Map<EventId, Integer> importingSitesById = new HashMap<>();
+
     private final Map<EventId, Integer> rulesVersionsById = new HashMap<>();
     private final int[] lostIncarnationCounts = new int[NodeId.MAX_SITE_COUNT];
 
@@ -55,7 +58,7 @@ public final class CommittedLogs {
 
     /** Returns whether a site other than the origin has committed the event. */
     public boolean isImported(EventId id) {
-        return importedIds.contains(id);
+        return importingSitesById.containsKey(id);
     }
 
     void recordRulesVersion(CommittedEvent event, int rulesVersion) {
@@ -117,9 +120,31 @@ public final class CommittedLogs {
     CommittedEvent recordApplication(int site, int shard, int origin, long index, long runningHash) {
         CommittedEvent known = eventsByPrefix.get(new Prefix(shard, origin, index, runningHash));
         if (known != null && site != origin) {
-            importedIds.add(known.id());
+            importingSitesById.merge(known.id(), 1 << site, (first, second) -> first | second);
         }
         return known;
+    }
+
+    /** Returns the events up to {@code positions}, in a causal order. The replacement {@code site} lacks them, so both survivors must have them. */
+    List<CommittedEvent> recordSnapshotAdoption(int site, int shard, List<IndexAndHash> positions) {
+        for (int origin = 0; origin < positions.size(); origin++) {
+            IndexAndHash position = positions.get(origin);
+            CommittedEvent last =
+                    eventsByPrefix.get(new Prefix(shard, origin, position.index(), position.runningHash()));
+            int holders = last == null ? 0 : importingSitesById.getOrDefault(last.id(), 0) | (1 << origin);
+            require(
+                    position.index() == 0 || (Sites.getPeerSet(site) & ~holders) == 0,
+                    "site %d adopted a snapshot with %s of origin %d, which a survivor has not committed",
+                    site,
+                    position,
+                    origin);
+        }
+        return getEvents().stream()
+                .filter(event -> event.id().shard() == shard
+                        && isImported(event.id())
+                        && event.getIndex()
+                                <= positions.get(event.id().origin()).index())
+                .toList();
     }
 
     void addEvent(int site, CommittedEvent event) {

@@ -10,6 +10,7 @@ import dev.mulberry.simulator.check.CommittedEvent;
 import dev.mulberry.simulator.check.CommittedLogs;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
+import dev.mulberry.simulator.runtime.Message;
 import dev.mulberry.simulator.runtime.Recorder;
 import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.storage.file.MemoryFileSystem;
@@ -176,6 +177,17 @@ final class SiteLoss {
     private void startReplacement() {
         diskFaults.discardBackups();
         simulation.startReplacement(siteName);
+        if (choices.getRandom().nextBoolean()) {
+            // The replacement then trades, and suffers the other faults, while it lacks the history before its
+            // snapshot.
+            recorder.recordOccurrence("fault.replacement_with_slow_history", siteName);
+            simulation
+                    .getNetwork()
+                    .disorderMessages(
+                            Links.around(siteName).and(Message::isHistoryPage),
+                            choices.getRandom().nextDouble(0.3, 1),
+                            Duration.ofSeconds(1));
+        }
     }
 
     /** Starts some or all nodes of the replacement on their predecessors' disks, until the operator corrects that. */

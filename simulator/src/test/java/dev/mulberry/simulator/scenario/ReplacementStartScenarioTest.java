@@ -6,6 +6,7 @@ import dev.mulberry.client.model.Amend;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.simulator.check.TrackedRequest;
+import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
 import dev.mulberry.simulator.workload.SimulatedClient;
@@ -18,7 +19,7 @@ class ReplacementStartScenarioTest extends Scenario {
 
     @Test
     void replacementNeitherTradesNorIsReadyBeforeItHasTheEventsAfterItsJoin() {
-        startCluster();
+        startUpgradedCluster(ClusterSettings.DEFAULT);
         retireAndJoinSiteC();
         SimulatedClient dealer = connectDealer("a");
         postOffer(dealer, 1000);

@@ -6,6 +6,7 @@ import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.PostingQuota;
 import dev.mulberry.client.session.Queries;
+import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.control.ClusterStatus;
@@ -27,6 +28,7 @@ import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
 import dev.mulberry.simulator.runtime.Message;
 import dev.mulberry.simulator.runtime.SimulatedNode;
+import dev.mulberry.simulator.search.RulesUpgrade;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import dev.mulberry.storage.file.MemoryFileSystem;
 import java.time.Duration;
@@ -50,6 +52,21 @@ abstract class Scenario {
 
     final void startCluster() {
         startCluster(new Simulation(ClusterSettings.DEFAULT, 1, null));
+    }
+
+    /** Starts a cluster whose first events are of the previous rules, so that a replacement site imports its whole history. */
+    final void startUpgradedCluster(ClusterSettings settings) {
+        Simulation stoppedSimulation = new Simulation(settings, 1, null);
+        Fault previousRules = RulesUpgrade.holdPreviousRules(stoppedSimulation);
+        startCluster(stoppedSimulation);
+        buy(connectTrader("b"), 1);
+        runForMillis(300);
+        previousRules.heal();
+        simulation.runUntil(
+                "the rules have changed",
+                () -> simulation.getLiveNodes().stream()
+                        .allMatch(node ->
+                                node.getShard(0).getEngine().getRulesVersion() == EntryWriter.MAX_RULES_VERSION));
     }
 
     final void startClusterWithRetention() {

@@ -16,6 +16,7 @@ import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.TimeInForce;
 import dev.mulberry.simulator.check.TrackedRequest;
+import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
 import dev.mulberry.simulator.runtime.SimulatedNode;
@@ -141,7 +142,7 @@ class SiteReplacementScenarioTest extends Scenario {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void replacementIsServedFromTheArchiveWithoutARestart(boolean isArchiveMovedAway) throws IOException {
-        startClusterWithRetention();
+        startUpgradedCluster(ClusterSettings.SHORT_RETENTION);
         postOffer(connectDealer("a"), 30_000);
         SimulatedClient trader = connectTrader("a");
         while (simulation.getLiveNodes().stream()
@@ -152,6 +153,8 @@ class SiteReplacementScenarioTest extends Scenario {
         destroySite("c");
         retireSite("c", SITE_C);
         if (isArchiveMovedAway) {
+            // The nodes of b keep the moved files. Their own archives may end earlier.
+            simulation.getNodes("b").forEach(node -> simulation.getNodes("a").forEach(node::copyArchiveFrom));
             deleteArchives("a");
         }
 
