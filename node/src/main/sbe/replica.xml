@@ -78,4 +78,8 @@
     <field name="origin" id="1" type="uint8"/>
     <field name="fromIndex" id="2" type="int64"/>
   </sbe:message>
+
+  <sbe:message name="ArchiveMissing" id="10" sinceVersion="2">
+    <field name="origin" id="1" type="uint8"/>
+  </sbe:message>
 </sbe:messageSchema>

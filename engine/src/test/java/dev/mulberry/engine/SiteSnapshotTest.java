@@ -46,6 +46,7 @@ class SiteSnapshotTest {
             "overdueGrants",
             "postingMaintenance",
             "preOpen",
+            "quoteProtections",
             "quotaGranter",
             "remoteClaims",
             "replacements",

@@ -24,9 +24,17 @@ final class GapSchedule {
     /** By origin, the index of the requested anchor, or 0. */
     private final long[] anchorIndexes;
 
+    /** By origin, the last index that a peer has archived. An archive is read oldest first. */
+    private final long[] archivedIndexes;
+
     GapSchedule(int originCount, int minRangeEventCount) {
         this.minRangeEventCount = minRangeEventCount;
         anchorIndexes = new long[originCount];
+        archivedIndexes = new long[originCount];
+    }
+
+    void recordArchivedIndex(int origin, long index) {
+        archivedIndexes[origin] = Math.max(archivedIndexes[origin], index);
     }
 
     /** Returns requests for the gaps that are no damage, newest first. */
@@ -40,7 +48,7 @@ final class GapSchedule {
                     long laterEventCount = log.getLastIndex() - gap.last().index();
                     long rangeEventCount = Math.max(minRangeEventCount, laterEventCount);
                     long fromIndex = gap.getFirstIndex();
-                    if (gap.getEventCount() > 2 * rangeEventCount) {
+                    if (gap.getEventCount() > 2 * rangeEventCount && gap.last().index() > archivedIndexes[origin]) {
                         if (!mayHaveAnchor) {
                             continue;
                         }

@@ -76,6 +76,12 @@ final class HistoryFetcher {
         replica.sendTransferMessage(peerId, request);
     }
 
+    /** Turns to the next peer without waiting for the timeout. */
+    void onRefusal() {
+        unansweredRemoteCount = 0;
+        requestDeadlineNanos = 0;
+    }
+
     void onProgress() {
         awaitingAnswer = false;
         unansweredRemoteCount = 0;

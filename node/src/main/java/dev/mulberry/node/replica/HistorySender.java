@@ -1,5 +1,6 @@
 package dev.mulberry.node.replica;
 
+import dev.mulberry.node.replica.TransferMessage.ArchiveMissing;
 import dev.mulberry.node.replica.TransferMessage.ArchiveRequest;
 import dev.mulberry.node.replica.TransferMessage.HistoryData;
 import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
@@ -37,6 +38,9 @@ final class HistorySender {
     private long nextIndex;
     private boolean reading;
 
+    /** Whether the stream began with an {@link ArchiveRequest}, and so includes expired events. */
+    private boolean servesArchive;
+
     /** Separate from {@link #reading}, so that a hung archive delays no other transfer. */
     private boolean readingArchive;
 
@@ -52,35 +56,55 @@ final class HistorySender {
         if (request.origin() == origin && pageEndIndexes.contains(request.fromIndex())) {
             pageEndIndexes.removeIf(endIndex -> endIndex <= request.fromIndex());
         } else {
-            pageEndIndexes.clear();
-            origin = request.origin();
-            nextIndex = request.fromIndex();
+            restartStream(request.origin(), request.fromIndex(), /* includesArchive= */ false);
         }
         readNextPage();
     }
 
     void onArchiveRequest(ArchiveRequest request) {
-        if (!readingArchive) {
-            readingArchive = true;
-            host.addTransferRead(() -> sendArchivedPage(request));
-        }
+        restartStream(request.origin(), request.fromIndex(), /* includesArchive= */ true);
+        readNextPage();
     }
 
-    private void sendArchivedPage(ArchiveRequest request) {
-        OriginLog log = history.getFiles().getLog(request.origin());
-        log.readArchived(HistoryQuery.ofRange(request.fromIndex(), Long.MAX_VALUE, pageBytes), page -> {
-            readingArchive = false;
-            if (page.getEventCount() > 0) {
-                replica.sendTransferMessage(peerId, new HistoryData(request.origin(), viewEvents(page)));
-            }
-        });
+    private void restartStream(int newOrigin, long fromIndex, boolean includesArchive) {
+        pageEndIndexes.clear();
+        origin = newOrigin;
+        nextIndex = fromIndex;
+        servesArchive = includesArchive;
     }
 
     private void readNextPage() {
-        if (!reading && pageEndIndexes.size() < WINDOW_PAGE_COUNT) {
+        if (pageEndIndexes.size() >= WINDOW_PAGE_COUNT) {
+            return;
+        }
+        boolean isArchived = servesArchive
+                && nextIndex
+                        <= history.getFiles().getLog(origin).getStartPosition().index();
+        if (isArchived && !readingArchive) {
+            readingArchive = true;
+            host.addTransferRead(this::startArchiveRead);
+        } else if (!isArchived && !reading) {
             reading = true;
             host.addTransferRead(this::startRead);
         }
+    }
+
+    private void startArchiveRead() {
+        int readOrigin = origin;
+        long readIndex = nextIndex;
+        history.getFiles()
+                .getLog(origin)
+                .readArchived(HistoryQuery.ofRange(nextIndex, Long.MAX_VALUE, pageBytes), page -> {
+                    readingArchive = false;
+                    if (readOrigin != origin || readIndex != nextIndex) {
+                        readNextPage();
+                    } else if (page.getEventCount() > 0) {
+                        sendPage(page);
+                        readNextPage();
+                    } else if (pageEndIndexes.isEmpty()) {
+                        replica.sendTransferMessage(peerId, new ArchiveMissing(origin));
+                    }
+                });
     }
 
     private void startRead() {

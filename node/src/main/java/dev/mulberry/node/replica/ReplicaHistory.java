@@ -242,6 +242,7 @@ final class ReplicaHistory {
             });
             return;
         }
+        gapSchedule.recordArchivedIndex(expired.origin(), expired.start().index());
         resolveExpiredGaps(senderId, expired.origin(), expired.start());
         if (isExpected(expired.origin(), expired.start().index())
                 && log.getGaps().isEmpty()) {
@@ -256,6 +257,10 @@ final class ReplicaHistory {
             mayHaveGaps = true;
             onProgress();
         }
+    }
+
+    void onArchiveMissing() {
+        fetcher.onRefusal();
     }
 
     void onMissing(int senderId, HistoryMissing missing) {

@@ -1,5 +1,6 @@
 package dev.mulberry.node.replica;
 
+import dev.mulberry.node.replica.TransferMessage.ArchiveMissing;
 import dev.mulberry.node.replica.TransferMessage.ArchiveRequest;
 import dev.mulberry.node.replica.TransferMessage.HistoryData;
 import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
@@ -56,7 +57,7 @@ final class StateTransfers {
         switch (message) {
             case SnapshotOffer _, SnapshotData _ -> crossSite.onSnapshotMessage(senderId, message, nowNanos);
             case SnapshotRequest _, HistoryRequest _, ArchiveRequest _ -> onMessage(senderId, message, nowNanos);
-            case HistoryData _, HistoryExpired _ -> {
+            case HistoryData _, HistoryExpired _, ArchiveMissing _ -> {
                 if (crossSite.getSourceIds().contains(senderId)) {
                     onMessage(senderId, message, nowNanos);
                 }
@@ -74,6 +75,7 @@ final class StateTransfers {
             case SnapshotRequest request -> server.onSnapshotRequest(senderId, request);
             case HistoryRequest request -> server.onHistoryRequest(senderId, request);
             case ArchiveRequest request -> server.onArchiveRequest(senderId, request);
+            case ArchiveMissing _ -> history.onArchiveMissing();
             case HistoryData data -> history.onData(data);
             case HistoryExpired expired -> history.onExpired(senderId, expired);
             case HistoryMissing missing -> history.onMissing(senderId, missing);

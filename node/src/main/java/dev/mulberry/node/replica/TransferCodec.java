@@ -1,6 +1,7 @@
 package dev.mulberry.node.replica;
 
 import dev.mulberry.node.reference.RestrictionVersion;
+import dev.mulberry.node.replica.TransferMessage.ArchiveMissing;
 import dev.mulberry.node.replica.TransferMessage.ArchiveRequest;
 import dev.mulberry.node.replica.TransferMessage.HistoryData;
 import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
@@ -9,6 +10,8 @@ import dev.mulberry.node.replica.TransferMessage.HistoryRequest;
 import dev.mulberry.node.replica.TransferMessage.SnapshotData;
 import dev.mulberry.node.replica.TransferMessage.SnapshotOffer;
 import dev.mulberry.node.replica.TransferMessage.SnapshotRequest;
+import dev.mulberry.node.replica.codec.ArchiveMissingDecoder;
+import dev.mulberry.node.replica.codec.ArchiveMissingEncoder;
 import dev.mulberry.node.replica.codec.ArchiveRequestDecoder;
 import dev.mulberry.node.replica.codec.ArchiveRequestEncoder;
 import dev.mulberry.node.replica.codec.HistoryDataDecoder;
@@ -80,6 +83,11 @@ final class TransferCodec {
                         .origin((short) origin)
                         .fromIndex(fromIndex)
                         .limit();
+            case ArchiveMissing(int origin) ->
+                new ArchiveMissingEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .origin((short) origin)
+                        .limit();
             case HistoryData data ->
                 encodeHistory(data, new HistoryDataEncoder().wrapAndApplyHeader(buffer, 0, header));
             case HistoryExpired(int origin, IndexAndHash start) ->
@@ -145,6 +153,10 @@ final class TransferCodec {
                 var decoder = new ArchiveRequestDecoder().wrapAndApplyHeader(message, 0, header);
                 yield decoder.fromIndex() < 1 ? null : new ArchiveRequest(decoder.origin(), decoder.fromIndex());
             }
+            case ArchiveMissingDecoder.TEMPLATE_ID ->
+                new ArchiveMissing(new ArchiveMissingDecoder()
+                        .wrapAndApplyHeader(message, 0, header)
+                        .origin());
             case HistoryDataDecoder.TEMPLATE_ID ->
                 decodeHistory(new HistoryDataDecoder().wrapAndApplyHeader(message, 0, header));
             case HistoryExpiredDecoder.TEMPLATE_ID -> {

@@ -23,8 +23,11 @@ sealed interface TransferMessage {
 
     record HistoryRequest(int origin, long fromIndex) implements TransferMessage {}
 
-    /** Asks for one page of expired events, to repair a gap. It has no answer if the archive lacks them. */
+    /** Like {@link HistoryRequest}, for expired events,  to repair a gap. */
     record ArchiveRequest(int origin, long fromIndex) implements TransferMessage {}
+
+    /** Answers an {@link ArchiveRequest} for events that the archive lacks. */
+    record ArchiveMissing(int origin) implements TransferMessage {}
 
     /** At least one event, with consecutive indexes. */
     record HistoryData(int origin, List<HistoryEvent> events) implements TransferMessage {}

@@ -3,6 +3,7 @@ package dev.mulberry.node.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.node.reference.RestrictionVersion;
+import dev.mulberry.node.replica.TransferMessage.ArchiveMissing;
 import dev.mulberry.node.replica.TransferMessage.ArchiveRequest;
 import dev.mulberry.node.replica.TransferMessage.HistoryData;
 import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
@@ -27,6 +28,7 @@ class TransferCodecTest {
             new SnapshotData(new SnapshotChunk(3, 100, 50, new byte[] {1, 2, 3}), 8, new RestrictionVersion(4, 5, 6)),
             new HistoryRequest(2, 11),
             new ArchiveRequest(1, 12),
+            new ArchiveMissing(1),
             new HistoryData(1, List.of(createEvent(5), createEvent(6))),
             new HistoryExpired(0, new IndexAndHash(40, -2)));
 
