@@ -42,6 +42,7 @@ final class SiteSnapshots {
             "books",
             "busts",
             "cancelScopes",
+            "closeWatermarks",
             "escrow",
             "massCancelIds",
             "massCancelSlots",

@@ -67,7 +67,7 @@ class ReplicaFromSnapshotScenarioTest extends Scenario {
     void recentEventsComeFirstAndPowerLossesKeepTheGaps() {
         startWithHistory(3, 400);
         SimulatedNode rebuilt = listFollowers().getFirst();
-        simulation.getNetwork().limitBandwidth(message -> message.isHistoryPage(), 100_000);
+        simulation.getNetwork().limitBandwidth(message -> message.isHistoryPage(), 40_000);
         rebuildNode(rebuilt);
         long snapshotIndex = getLog(rebuilt).getLastIndex();
 

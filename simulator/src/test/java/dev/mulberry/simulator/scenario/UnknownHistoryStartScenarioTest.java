@@ -72,6 +72,13 @@ class UnknownHistoryStartScenarioTest extends Scenario {
         while (listSegments("a1").size() < 5) {
             fillOrders(trader, 1);
         }
+        // Without a later snapshot, a start would replay the missing events from the write-ahead log.
+        for (String name : SURVIVOR_NAMES) {
+            long checkpointCount = getCounter(name, "checkpoints");
+            while (getCounter(name, "checkpoints") < checkpointCount + 2) {
+                fillOrders(trader, 1);
+            }
+        }
         runForMillis(500);
         return trader;
     }
