@@ -109,7 +109,10 @@ final class RiskWorkload {
                         Long.toString(maxValue),
                         "percent")));
         rulesChecker = new RiskRulesChecker(
-                instrument, price + 1, BigInteger.valueOf(maxValue).multiply(BigInteger.valueOf(100 * Prices.SCALE)));
+                instrument,
+                price,
+                price + 1,
+                BigInteger.valueOf(maxValue).multiply(BigInteger.valueOf(100 * Prices.SCALE)));
     }
 
     private void scheduleLimitChange() {

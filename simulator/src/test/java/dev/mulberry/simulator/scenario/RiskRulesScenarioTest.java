@@ -85,12 +85,12 @@ class RiskRulesScenarioTest extends Scenario {
     void checkerRejectsAPostingBeyondEitherRule() {
         long price = SimulatedClient.DEFAULT_PRICE;
         BigInteger product = BigInteger.valueOf(900 * price);
-        new RiskRulesChecker(getInstrument(), price, product).checkEvents(simulation.getCommittedLogs());
+        new RiskRulesChecker(getInstrument(), price, price, product).checkEvents(simulation.getCommittedLogs());
 
-        assertThatThrownBy(() -> new RiskRulesChecker(getInstrument(), price - 1, product)
+        assertThatThrownBy(() -> new RiskRulesChecker(getInstrument(), price, price - 1, product)
                         .checkEvents(simulation.getCommittedLogs()))
                 .hasMessageContaining("outside the band");
-        assertThatThrownBy(() -> new RiskRulesChecker(getInstrument(), price, product.subtract(BigInteger.ONE))
+        assertThatThrownBy(() -> new RiskRulesChecker(getInstrument(), price, price, product.subtract(BigInteger.ONE))
                         .checkEvents(simulation.getCommittedLogs()))
                 .hasMessageContaining("exceeds the maximum order value");
     }
