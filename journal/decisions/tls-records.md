@@ -35,6 +35,11 @@ keeps a key, an IV and a counter for each direction. An earlier decision rejecte
 **Rejected: finding the inbound sequence number without BoringSSL's verdict.** The first record after the handover could then be a replay of an earlier one. For the same reason the handshake's engine must consume only whole records:
 otherwise an old record could arrive as the body of a forged header, which BoringSSL would buffer without checking it.
 
+**Review.** A model that had not written the layer read it against RFC 8446, and found no reuse of a nonce and no path between connections. It found two faults in the stream. A header that announced
+too long a record closed the connection without `record_overflow`. And an unchecked exception while an alert was queued could have left the batch, whose other streams would have lost input that they had read.
+`InputBatchTest` now also cuts, damages and truncates records of 20 streams at random. Two deviations remain: the end of a TCP stream without `close_notify` counts as an ordinary close, which frames with lengths make
+harmless, and the secrets are not erased from the Java heap, which also holds the node's private key.
+
 ## Result
 
 | µs per request, before and after | Gateway | Generator |

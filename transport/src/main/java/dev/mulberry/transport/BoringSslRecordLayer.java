@@ -104,6 +104,12 @@ final class BoringSslRecordLayer implements RecordLayer {
         return ciphertextLength;
     }
 
+    /** Netty's binding cannot make BoringSSL send an error alert, so the connection ends without one. */
+    @Override
+    public void markRecordOverflow() {
+        SSL.setShutdown(ssl, SSL.SSL_SENT_SHUTDOWN | SSL.SSL_RECEIVED_SHUTDOWN);
+    }
+
     @Override
     public int encryptFinalAlert(RecordBuffers buffers) {
         UnsafeBuffer ciphertext = buffers.getCiphertext();

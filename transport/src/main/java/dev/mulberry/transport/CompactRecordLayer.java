@@ -90,6 +90,11 @@ final class CompactRecordLayer implements RecordLayer {
     }
 
     @Override
+    public void markRecordOverflow() {
+        finalAlert = RECORD_OVERFLOW;
+    }
+
+    @Override
     public int encryptFinalAlert(RecordBuffers buffers) {
         byte[] alert = {finalAlert == CLOSE_NOTIFY ? WARNING : FATAL, finalAlert};
         return finalAlert == NO_ALERT

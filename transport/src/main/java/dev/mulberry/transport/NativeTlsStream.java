@@ -203,6 +203,8 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle, S
             if (open && (unreadInput || hasEndEvent)) {
                 updateInterest();
             }
+        } catch (SSLException e) {
+            closeWithAlert(e);
         } catch (IOException | RuntimeException e) {
             closeSocket(e);
         }
@@ -264,6 +266,7 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle, S
         while (receivedLength - length >= RecordCipher.HEADER_BYTES) {
             int recordLength = TrafficKey.readRecordLength(buffers.getReceived(), batchOffset + length);
             if (recordLength > MAX_RECORD_BYTES) {
+                recordLayer.markRecordOverflow();
                 throw new SSLException("a record has " + recordLength + " bytes; the limit is " + MAX_RECORD_BYTES);
             }
             if (recordLength > receivedLength - length) {
@@ -345,7 +348,8 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle, S
                 transmitCiphertext(recordLayer.encryptFinalAlert(buffers));
             }
             closeSocket(cause);
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException e) {
+            // An exception that left an InputBatch would discard the input of its other streams.
             closeSocket(cause == null ? e : cause);
         }
     }

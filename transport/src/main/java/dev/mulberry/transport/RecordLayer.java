@@ -14,6 +14,9 @@ sealed interface RecordLayer permits BoringSslRecordLayer, CompactRecordLayer {
     /** Encrypts at most {@link RecordBuffers#MAX_PIECE_BYTES}, and returns the ciphertext's length. */
     int encryptRecords(RecordBuffers buffers, DirectBuffer source, int offset, int length) throws SSLException;
 
+    /** Records that the peer has announced a record over the length limit, so that the final alert is no {@code close_notify}. */
+    void markRecordOverflow();
+
     /** Encrypts {@code close_notify}, or the alert for a failure of {@link #decryptRecords}, and returns the ciphertext's length. */
     int encryptFinalAlert(RecordBuffers buffers);
 

@@ -7,10 +7,14 @@ import dev.mulberry.transport.TlsSocketPair.Transport;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Streams of one event loop, which is blocked while their peers write, so that one call of epoll finds all of them. */
 @Timeout(60)
@@ -70,6 +74,60 @@ class InputBatchTest {
         assertThat(pairs.get(2).closeCause.get()).isPresent();
         assertThat(pairs.get(1).received).isEmpty();
         assertThat(pairs.get(2).received).isEmpty();
+    }
+
+    /** Each receiver also writes to its neighbour, whose input then lies in the shared buffers. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void randomCutsKeyUpdatesAndFailuresLeaveEveryOtherStreamExact(long seed) throws Exception {
+        SplittableRandom random = new SplittableRandom(seed);
+        connectPairs(InputBatch.MAX_STREAM_COUNT + 4);
+        List<TlsSocketPair> openPairs = new ArrayList<>(pairs);
+        for (int index = 0; index < pairs.size(); index++) {
+            int neighbourIndex = (index + 1) % pairs.size();
+            UnsafeBuffer marker = new UnsafeBuffer(new byte[] {(byte) neighbourIndex});
+            pairs.get(index).inputAction =
+                    () -> pairs.get(neighbourIndex).stream.writeBytes(marker, 0, 1);
+        }
+        while (openPairs.size() > 2) {
+            TlsSocketPair failingPair = openPairs.remove(random.nextInt(openPairs.size()));
+            List<byte[]> inputs = new ArrayList<>();
+            List<byte[]> recordEnds = new ArrayList<>();
+            blockLoop();
+            for (TlsSocketPair pair : openPairs) {
+                if (random.nextInt(8) == 0) {
+                    pair.peer.startHandshake();
+                }
+                byte[] input = new byte[1 + random.nextInt(random.nextInt(6) == 0 ? 20_000 : 200)];
+                random.nextBytes(input);
+                byte[] records = pair.encryptAtPeer(input);
+                int cutOffset = random.nextBoolean() ? records.length : random.nextInt(records.length);
+                pair.plainPeer.getOutputStream().write(records, 0, cutOffset);
+                inputs.add(input);
+                recordEnds.add(Arrays.copyOfRange(records, cutOffset, records.length));
+            }
+            byte[] damagedRecord = failingPair.encryptAtPeer(createBytes(1 + random.nextInt(300)));
+            if (random.nextBoolean()) {
+                damagedRecord[random.nextInt(RecordCipher.HEADER_BYTES, damagedRecord.length)] ^= 1;
+                failingPair.plainPeer.getOutputStream().write(damagedRecord);
+            } else {
+                failingPair.plainPeer.getOutputStream().write(damagedRecord, 0, damagedRecord.length - 1);
+                failingPair.plainPeer.shutdownOutput();
+            }
+            loopGate.release();
+
+            var unused = failingPair.closeCause.get();
+            assertThat(failingPair.received).isEmpty();
+            for (int index = 0; index < openPairs.size(); index++) {
+                TlsSocketPair pair = openPairs.get(index);
+                pair.plainPeer.getOutputStream().write(recordEnds.get(index));
+                assertThat(pair.takeBytes(inputs.get(index).length)).isEqualTo(inputs.get(index));
+            }
+        }
+        for (TlsSocketPair pair : openPairs) {
+            pair.streamLoop.submit(pair.stream::close).get();
+            assertThat(pair.peer.getInputStream().readAllBytes()).containsOnly((byte) pairs.indexOf(pair));
+        }
     }
 
     private void connectPairs(int count) throws Exception {

@@ -2,6 +2,8 @@ package dev.mulberry.transport;
 
 import static dev.mulberry.transport.TlsSocketPair.createBytes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.mulberry.transport.TlsSocketPair.Transport;
 import java.util.Arrays;
@@ -113,6 +115,21 @@ class TlsStreamTest {
 
         assertThat(sockets.closeCause.get()).isPresent();
         assertThat(sockets.received).isEmpty();
+    }
+
+    @Test
+    void answersAnOversizedRecordHeaderWithRecordOverflow() throws Exception {
+        assumeTrue(sockets.stream instanceof NativeTlsStream);
+        boolean isCompact = sockets.hasCompactRecordLayer();
+
+        sockets.plainPeer.getOutputStream().write(new byte[] {23, 3, 3, 0x41, 1});
+
+        assertThat(sockets.closeCause.get()).isPresent();
+        if (isCompact) {
+            assertThatThrownBy(sockets.peer.getInputStream()::read).hasMessageContaining("record_overflow");
+        } else {
+            assertThat(sockets.plainPeer.getInputStream().readAllBytes()).isEmpty();
+        }
     }
 
     @Test
