@@ -25,6 +25,12 @@ record CheckContext(
                 new Violations());
     }
 
+    /** Returns whether a generator found no site to read the history from. Every site that is read has given its digests. */
+    boolean isHistoryUnreadable() {
+        return record.generators().stream()
+                .anyMatch(generator -> generator.verification().digests().isEmpty());
+    }
+
     /** Returns whether the record must hold every report about the request: it was sent, and to a surviving site. */
     boolean isFullyObserved(int requestIndex) {
         return requestIndex >= 0

@@ -66,6 +66,12 @@ public final class Checker {
         for (GeneratorRecord generator : record.generators()) {
             checkSites(generator.verification());
         }
+        if (context.isHistoryUnreadable()) {
+            context.violations()
+                    .add(
+                            ViolationKind.UNREADABLE_HISTORY,
+                            "no site answered a digest query after the load, so no fill was compared with the history");
+        }
         return new Result(context.violations(), context.outcomes(), requestsByShard, supersededQuantity);
     }
 

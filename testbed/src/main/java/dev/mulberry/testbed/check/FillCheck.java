@@ -17,6 +17,7 @@ final class FillCheck {
     private final StreamCheck streams;
     private final RequestTable requests;
     private final long verificationStartNanos;
+    private final boolean isHistoryUnreadable;
     private final List<Fill> fills = new ArrayList<>();
     private final List<Long2ObjectHashMap<Fill>> fillsByOriginAndPosition = Stream.generate(
                     Long2ObjectHashMap<Fill>::new)
@@ -27,6 +28,7 @@ final class FillCheck {
         this.context = context;
         this.streams = streams;
         requests = context.requests();
+        isHistoryUnreadable = context.isHistoryUnreadable();
         verificationStartNanos = context.record().generators().stream()
                 .mapToLong(generator -> generator.verification().startNanos())
                 .min()
@@ -87,6 +89,9 @@ final class FillCheck {
             if (fill.dealerSites == 0 && context.isFullyObserved(fill.postingIndex)) {
                 addUnreportedFill(fill.postingIndex, fill);
             }
+            return true;
+        }
+        if (isHistoryUnreadable) {
             return true;
         }
         boolean mustSurvive = fill.confirmed || !context.lostSites().contains((int) fill.origin);

@@ -16,6 +16,8 @@ public enum ViolationKind {
     DUPLICATE_FILL,
     /** An accepted fill of a surviving site, or any confirmed fill, is missing from the history. */
     LOST_FILL,
+    /** No site answered after the load, so the fills could not be compared with the history. */
+    UNREADABLE_HISTORY,
     /** A fill never reached a trader or dealer who was connected to a surviving site. */
     UNREPORTED_FILL,
     /** The trader, the dealer and the history disagree about a fill or a total. */

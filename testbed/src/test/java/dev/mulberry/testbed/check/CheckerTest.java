@@ -15,8 +15,10 @@ import dev.mulberry.testbed.market.Terms;
 import dev.mulberry.testbed.record.Observations.AppliedFault;
 import dev.mulberry.testbed.record.RecordBuilder;
 import dev.mulberry.testbed.record.RecordBuilder.FillViews;
+import dev.mulberry.testbed.record.Response;
 import dev.mulberry.testbed.record.RunRecord;
 import dev.mulberry.testbed.record.Verification.SiteDigest;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Plants one fault per test in an otherwise correct record, and pairs the subtle ones with their legal neighbour. */
@@ -164,6 +166,16 @@ class CheckerTest {
     void detectsAcceptedFillMissingFromTheHistory() {
         venue.responses.remove(venue.addTrade(SITE_A, posting, 10).history());
         assertViolations(ViolationKind.LOST_FILL);
+    }
+
+    @Test
+    void reportsAnUnreadableHistoryInsteadOfLostFills() {
+        FillViews fill = venue.addTrade(SITE_A, posting, 10);
+        venue.confirmFill(fill);
+        venue.responses.removeIf(response -> response.kind == Response.Kind.HISTORY_FILL);
+        venue.digests.clear();
+        venue.lostSites.addAll(List.of(SITE_A, SITE_B, SITE_C));
+        assertViolations(ViolationKind.UNREADABLE_HISTORY);
     }
 
     @Test
