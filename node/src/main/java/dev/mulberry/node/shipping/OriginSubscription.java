@@ -60,6 +60,9 @@ final class OriginSubscription {
     /** When {@link #isDirectSlow} last seemed right. */
     private long sourceConfirmedNanos;
 
+    /** The events of the origin that had not arrived at {@link #sourceConfirmedNanos}, or the maximum if that is unknown, as in a cut. */
+    private long confirmedBacklogEvents;
+
     /** When the relay must have brought the backlog below {@link #trialBacklogEvents}. */
     private long trialEndNanos;
 
@@ -212,7 +215,7 @@ final class OriginSubscription {
             preferenceSuspendedUntilNanos = nowNanos + PREFERENCE_SUSPENSION_NANOS;
         }
         if (!isDirectSlow || nowNanos >= trialEndNanos) {
-            long backlogEvents = originCopy.committedIndex() - queue.getReceivedIndex();
+            long backlogEvents = countBacklogEvents();
             isDirectSlow &= backlogEvents < trialBacklogEvents;
             trialBacklogEvents = backlogEvents;
             trialEndNanos = nowNanos + RELAY_TRIAL_NANOS;
@@ -221,28 +224,41 @@ final class OriginSubscription {
 
     /**
      * The third site imports a backlog in step with this one, so a slow link would delay both. A backlog that forms without a cut,
-     * although the window is open, shows a saturated link. In both cases the relay is preferred once it has stayed ahead for a while, and until the
-     * backlog ends or the relay has stayed idle for as long.
+     * or does not shrink after one, although the window is open, shows a saturated link. In all cases the relay is preferred once it has stayed ahead
+     * for a while, and until the backlog ends or the relay has stayed idle for as long.
      */
     private void compareSources(boolean hasProgressed, long nowNanos) {
         SiteLink direct = links.getLink(origin);
         LogProgress relayCopy = getRelayProgress();
         boolean hasRelayBacklog = LogProgress.isBacklog(
                 relayCopy.committedTimestamp(), direct.getView(origin).log().committedTimestamp());
+        long backlogEvents = countBacklogEvents();
+        boolean isWindowOpen = getLimitIndex() - queue.getReceivedIndex() > windowEvents / 2;
         boolean isDirectSaturated =
-                direct.getView(shard.getNodeContext().getSite()).reachable()
-                        && getLimitIndex() - queue.getReceivedIndex() > windowEvents / 2;
-        boolean isRelayWaiting =
-                relayCopy.committedIndex() > queue.getReceivedIndex() && (hasRelayBacklog || isDirectSaturated);
+                isWindowOpen && direct.getView(shard.getNodeContext().getSite()).reachable();
+        boolean isBacklogGrowing = isWindowOpen && backlogEvents >= confirmedBacklogEvents;
+        boolean isRelayWaiting = relayCopy.committedIndex() > queue.getReceivedIndex()
+                && (hasRelayBacklog || isDirectSaturated || isBacklogGrowing);
+        // An origin that sends nothing may be sending its cancels first, so growth counts only at an arrival.
+        boolean mayChangeSource = isDirectSlow || hasRelayBacklog || isDirectSaturated || hasProgressed;
         boolean hasDirectBacklog = isBehind(direct.getView(origin).log());
         boolean isSourceLagging = isDirectSlow ? !hasProgressed : isRelayWaiting;
         if (!hasDirectBacklog || !isSourceLagging) {
             isDirectSlow &= hasDirectBacklog;
             sourceConfirmedNanos = nowNanos;
-        } else if (nowNanos - sourceConfirmedNanos >= SLOW_SOURCE_TIMEOUT_NANOS) {
+            confirmedBacklogEvents = backlogEvents;
+        } else if (mayChangeSource && nowNanos - sourceConfirmedNanos >= SLOW_SOURCE_TIMEOUT_NANOS) {
             isDirectSlow = !isDirectSlow;
             sourceConfirmedNanos = nowNanos;
+            confirmedBacklogEvents = backlogEvents;
         }
+        if (!hasDirectBacklog || !direct.hasRecentContact(nowNanos)) {
+            confirmedBacklogEvents = Long.MAX_VALUE;
+        }
+    }
+
+    private long countBacklogEvents() {
+        return links.getLink(origin).getView(origin).log().committedIndex() - queue.getReceivedIndex();
     }
 
     /** Returns the third site's copy of the log, as of its latest heartbeat. */

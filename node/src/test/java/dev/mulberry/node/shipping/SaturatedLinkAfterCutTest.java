@@ -3,12 +3,11 @@ package dev.mulberry.node.shipping;
 import static dev.mulberry.node.shipping.ThreeSites.A;
 import static dev.mulberry.node.shipping.ThreeSites.B;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The link from a to b has too little bandwidth for a's log. The route through c is unlimited. */
 class SaturatedLinkAfterCutTest {
@@ -31,22 +30,39 @@ class SaturatedLinkAfterCutTest {
         assertLagIsBounded();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a site that counts as unreachable does not take its direct link for saturated",
-            withExceptions = MultipleFailuresError.class)
-    void backlogMovesToTheRelayAfterACut() {
+    @ParameterizedTest
+    @ValueSource(ints = {1_500, 6_000})
+    void backlogMovesToTheRelayAfterACut(int cutMillis) {
         sites.network.isolateSite(B);
-        runLoad(1_500);
+        runLoad(cutMillis);
         sites.network.healLinks();
         runLoad(15_000);
 
-        assertAll(() -> assertLagIsBounded());
+        assertLagIsBounded();
+    }
+
+    @Test
+    void backlogThatShrinksAfterACutStaysOnTheDirectLink() {
+        sites.network.isolateSite(B);
+        runLoad(6_000);
+        sites.network.healLinks();
+        sites.network.limitBandwidth(A, B, 80_000);
+        runLoad(500);
+        long relayedCount = sites.getShard(B).getCounter("shipping_relayed_batches");
+        long lagEvents = countLagEvents();
+
+        sites.advanceMillis(3_000);
+
+        assertThat(countLagEvents()).isPositive().isLessThan(lagEvents);
+        assertThat(sites.getShard(B).getCounter("shipping_relayed_batches")).isEqualTo(relayedCount);
+    }
+
+    private long countLagEvents() {
+        return sites.getEngine(A).getLastIndex(A) - sites.getEngine(B).getLastIndex(A);
     }
 
     private void assertLagIsBounded() {
-        assertThat(sites.getEngine(A).getLastIndex(A) - sites.getEngine(B).getLastIndex(A))
-                .isLessThan(5_000 * ORDERS_PER_MILLISECOND);
+        assertThat(countLagEvents()).isLessThan(5_000 * ORDERS_PER_MILLISECOND);
     }
 
     private void runLoad(int durationMillis) {
