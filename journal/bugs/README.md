@@ -187,7 +187,7 @@
 ## links
 
 - [After a cut, a link with twice the needed bandwidth never caught up](links/backlog-never-drains-on-a-slow-link.md)
-- [After a cut, a backlog stays on a saturated direct link](links/backlog-stays-on-saturated-link-after-cut.md)
+- [After a cut, a backlog stayed on a saturated direct link](links/backlog-stays-on-saturated-link-after-cut.md)
 - [The first event after an idle second looked like a backlog](links/idle-log-looks-like-a-backlog.md)
 - [One node without cross-site links cut off its site](links/leader-without-cross-site-links.md)
 - [Two leaders without a link stayed apart while the third site was down](links/leaders-without-a-link-or-relay.md)
@@ -258,6 +258,7 @@
 - [A halt left no event at a site that could not log events](operator-changes/halt-without-an-event.md)
 - [A missed close or disable never ran at a site that had given its own](operator-changes/missed-change-with-equal-number.md)
 - [A disable that ended during a cut cancelled nothing](operator-changes/missed-disable.md)
+- [A node that was behind denied that an account exists](operator-changes/node-that-is-behind-denies-a-name.md)
 - [An order ran after the scheduled close if its leader had been paused](operator-changes/order-precedes-due-halt.md)
 - [A posting from just before a disable filled at the heal](operator-changes/posting-just-before-missed-disable.md)
 - [A close on both sides of a cut ran again after a missed resume](operator-changes/repeated-close-after-missed-resume.md)

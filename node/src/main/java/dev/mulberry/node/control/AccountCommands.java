@@ -52,7 +52,7 @@ final class AccountCommands {
         control.registerCommand(
                 "accounts.list",
                 Scope.NODE,
-                rows -> CompletableFuture.completedFuture(listAccounts(node.getReferenceData(), rows.getFirst())));
+                rows -> CompletableFuture.completedFuture(listAccounts(control.getLoadedData(), rows.getFirst())));
     }
 
     /**

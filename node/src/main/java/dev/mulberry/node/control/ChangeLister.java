@@ -3,7 +3,6 @@ package dev.mulberry.node.control;
 import dev.mulberry.node.control.ChangePage.Filter;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.LoopContext;
-import dev.mulberry.protocol.Reason;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -40,9 +39,6 @@ final class ChangeLister {
 
     /** Lists the changes that {@code data} includes, off the loop. */
     CompletableFuture<ChangePage> readPage(LoopContext loop, ChangeLog log, ReferenceData data, Arguments arguments) {
-        if (!data.isLoaded()) {
-            throw new CommandException(Reason.UNAVAILABLE, "this node has not caught up with its site's changes");
-        }
         long firstIndex = arguments.getNumber(0, "first index", Integer.MAX_VALUE, 0);
         Filter filter = new Filter(arguments.getText(1), arguments.getNumber(2, "time", Long.MAX_VALUE, 0));
         List<Change> changes = List.copyOf(log.getChanges().subList(0, (int) data.getVersion()));

@@ -28,6 +28,7 @@ import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.node.shard.ShardService;
 import dev.mulberry.protocol.CommandBody;
+import dev.mulberry.protocol.Reason;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -97,7 +98,7 @@ public final class ControlLoop implements Loop {
         registerCommand(
                 "changes.list",
                 Scope.NODE,
-                rows -> lister.readPage(loop, state.getLog(), node.getReferenceData(), rows.getFirst()));
+                rows -> lister.readPage(loop, state.getLog(), getLoadedData(), rows.getFirst()));
         ChangeHistory.registerCommand(this, node, state.getLog());
         AccountCommands.registerCommands(this, node);
         InstrumentCommands.registerCommands(this, node);
@@ -105,7 +106,7 @@ public final class ControlLoop implements Loop {
         VenueCommands.registerCommands(this, node);
         TradingDayCommands.registerCommands(this, node);
         DealerCommands dealerCommands = new DealerCommands(this, server, loop.getTimeSource()::getMonotonicNanos);
-        new CounterpartyCommands(state.getCounterpartyBlocks(), dealerCommands).registerCommands(this, node);
+        new CounterpartyCommands(state.getCounterpartyBlocks(), dealerCommands).registerCommands(this);
         QuoteProtectionCommands.registerCommands(this, dealerCommands, node);
         addService(new ScheduleRunner(node, loop, group, state, writer));
         RetirementCoordinator retirements =
@@ -121,6 +122,15 @@ public final class ControlLoop implements Loop {
     /** Returns the service that brings halts, disabled accounts and policy into {@code shard}. List it before the others. */
     public ShardService createShardService(Shard shard) {
         return new ShardControlService(shard, lease, version -> publisher.setShardVersion(shard.getShardId(), version));
+    }
+
+    /** Returns the data for a command that lists it, or throws {@link CommandException} if the node has not loaded any. */
+    ReferenceData getLoadedData() {
+        ReferenceData data = node.getReferenceData();
+        if (!data.isLoaded()) {
+            throw new CommandException(Reason.UNAVAILABLE, "this node has not caught up with its site's changes");
+        }
+        return data;
     }
 
     boolean isLeaseExpired() {
@@ -292,6 +302,7 @@ public final class ControlLoop implements Loop {
                 deadlineNanos,
                 publisher.poll(nowNanos, exchange.isSynchronizedWithSite(), exchange.isAtAnnouncedHead()));
         deadlineNanos = Math.min(deadlineNanos, leaseExchange.poll(nowNanos));
+        node.setControlLeaseExpired(lease.isExpired(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, relay.poll());
         server.sendResults();
         // A change proposed after the host's poll is written by the next one.

@@ -5,7 +5,6 @@ import dev.mulberry.node.reference.Account;
 import dev.mulberry.node.reference.DealerPermissions;
 import dev.mulberry.node.reference.Firm;
 import dev.mulberry.node.reference.ReferenceData;
-import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.AccountRoles;
 import dev.mulberry.protocol.CommandBody;
@@ -32,7 +31,7 @@ final class CounterpartyCommands {
         this.dealerCommands = dealerCommands;
     }
 
-    void registerCommands(ControlLoop control, NodeContext node) {
+    void registerCommands(ControlLoop control) {
         control.registerEdit("counterparties.load", Scope.SITE_LEADER, this::loadPermissions);
         dealerCommands.registerEdit(
                 "block", (dealer, row, changes) -> setBlocked(dealer, row, changes, /* isBlocked= */ true));
@@ -42,7 +41,7 @@ final class CounterpartyCommands {
                 DealerCommands.NAME_PREFIX + "list-counterparties",
                 Scope.NODE,
                 (accountId, rows) -> CompletableFuture.completedFuture(
-                        CommandBody.encodeRows(listPermissions(node.getReferenceData(), accountId, rows.getFirst()))));
+                        CommandBody.encodeRows(listPermissions(control.getLoadedData(), accountId, rows.getFirst()))));
     }
 
     /** Returns the name of a client firm in a permission. */

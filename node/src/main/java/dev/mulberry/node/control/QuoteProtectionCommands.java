@@ -49,7 +49,7 @@ final class QuoteProtectionCommands {
                 DealerCommands.NAME_PREFIX + "list-quote-protections",
                 Scope.NODE,
                 (accountId, rows) -> CompletableFuture.completedFuture(
-                        CommandBody.encodeRows(listSettings(node.getReferenceData(), accountId, rows.getFirst()))));
+                        CommandBody.encodeRows(listSettings(control.getLoadedData(), accountId, rows.getFirst()))));
     }
 
     static ReferenceData applyChange(Change change, ReferenceData data) {

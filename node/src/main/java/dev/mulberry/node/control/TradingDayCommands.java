@@ -36,7 +36,7 @@ final class TradingDayCommands {
         control.registerCommand(
                 "schedule.show",
                 Scope.NODE,
-                _ -> CompletableFuture.completedFuture(createStatus(node.getReferenceData())));
+                _ -> CompletableFuture.completedFuture(createStatus(control.getLoadedData())));
     }
 
     /** Returns the end of a command's summary, which leaves the operators' restrictions at {@code operatorPhase}. */
@@ -91,9 +91,6 @@ final class TradingDayCommands {
     }
 
     private static TradingDayStatus createStatus(ReferenceData data) {
-        if (!data.isLoaded()) {
-            throw new CommandException(Reason.NOT_CAUGHT_UP, "the node has not caught up with its control group");
-        }
         ScheduleState state = data.getScheduleState();
         String summary = describePhase(data.getOperatorPhase(), state);
         return state == null

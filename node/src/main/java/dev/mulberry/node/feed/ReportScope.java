@@ -5,6 +5,7 @@ import static dev.mulberry.node.feed.ReportWriter.ALL_ACCOUNTS;
 import dev.mulberry.node.reference.Account;
 import dev.mulberry.node.reference.Firm;
 import dev.mulberry.node.reference.ReferenceData;
+import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.protocol.PriceType;
 import dev.mulberry.protocol.Reason;
 import java.util.List;
@@ -30,17 +31,23 @@ record ReportScope(ReferenceData referenceData, int readerAccountId, int account
     /** Returns the scope of the names, each of which is empty for all, or rejects the query and returns null. */
     static @Nullable ReportScope resolveNames(
             QueryStep step, long queryId, int readerAccountId, String accountName, String firmName) {
-        ReferenceData referenceData = step.shard().getNodeContext().getReferenceData();
+        NodeContext node = step.shard().getNodeContext();
+        ReferenceData referenceData = node.getReferenceData();
         Account account = referenceData.findAccount(accountName);
         Firm firm = referenceData.getFirms().findFirm(firmName);
-        if (!referenceData.isLoaded()) {
+        boolean lacksAccount = !accountName.isEmpty() && account == null;
+        // Another account's absence must not change the answer to a reader who may not select it.
+        boolean lacksName = firm == null || (lacksAccount && readerAccountId == ALL_ACCOUNTS);
+        if (!referenceData.isLoaded()
+                || (readerAccountId != ALL_ACCOUNTS && referenceData.findAccount(readerAccountId) == null)
+                || (lacksName && !node.isReferenceDataCurrent(referenceData))) {
             rejectForReferenceData(step, queryId);
         } else if (!accountName.isEmpty()
                 && readerAccountId != ALL_ACCOUNTS
                 && (account == null || account.id() != readerAccountId)) {
             step.sendRejection(
                     queryId, Reason.NOT_PERMITTED, "only an operator or a viewer can select another account");
-        } else if (!accountName.isEmpty() && account == null) {
+        } else if (lacksAccount) {
             step.sendRejection(queryId, Reason.INVALID_ARGUMENT, "there is no account '" + accountName + "'");
         } else if (firm == null) {
             step.sendRejection(queryId, Reason.INVALID_ARGUMENT, "there is no firm '" + firmName + "'");

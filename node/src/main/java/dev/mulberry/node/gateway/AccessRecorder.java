@@ -6,6 +6,7 @@ import dev.mulberry.node.access.AccessRecord;
 import dev.mulberry.node.access.AccessRecord.Kind;
 import dev.mulberry.node.access.AccessSearch;
 import dev.mulberry.node.reference.Account;
+import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.protocol.AccessLogPageEncoder;
 import dev.mulberry.protocol.AccessLogQueryDecoder;
 import dev.mulberry.protocol.Frame;
@@ -92,13 +93,16 @@ final class AccessRecorder {
         String ownName = session.getAccount().name();
         String account = query.account().isEmpty() && !session.readsAllAccounts() ? ownName : query.account();
         AccountUsage usage = session.getUsage();
+        ReferenceData referenceData = context.getNode().getReferenceData();
         if (!session.readsAllAccounts() && !account.equals(ownName)) {
             session.rejectQuery(
                     queryId,
                     new Rejection(Reason.NOT_PERMITTED, "only an operator or a viewer can select another account"));
-        } else if (!account.isEmpty() && context.getNode().getReferenceData().findAccount(account) == null) {
+        } else if (!account.isEmpty() && referenceData.findAccount(account) == null) {
             session.rejectQuery(
-                    queryId, new Rejection(Reason.INVALID_ARGUMENT, "there is no account '" + account + "'"));
+                    queryId,
+                    new Rejection(Reason.INVALID_ARGUMENT, "there is no account '" + account + "'")
+                            .replaceIfStale(context.getNode(), referenceData));
         } else if (usage.accessSearchCount == MAX_SEARCHES_PER_ACCOUNT) {
             session.rejectQuery(
                     queryId,

@@ -84,7 +84,7 @@ final class QueryHandler {
         ReferenceData referenceData = context.getNode().getReferenceData();
         Instrument named = referenceData.findInstrument(query.symbol());
         if (!referenceData.isLoaded()) {
-            session.rejectQuery(query.queryId(), new Rejection(Reason.UNAVAILABLE, SessionRegistry.NOT_LOADED_DETAIL));
+            session.rejectQuery(query.queryId(), Rejection.STALE_REFERENCE_DATA);
         } else if (query.symbol().isEmpty()) {
             List<Instrument> all = referenceData.getInstruments();
             int firstId = Math.clamp(query.firstInstrumentId(), 0, all.size());
@@ -94,7 +94,9 @@ final class QueryHandler {
             sendInstruments(session, query, referenceData, List.of(named));
         } else {
             String detail = "no instrument has the symbol '" + query.symbol() + "'";
-            session.rejectQuery(query.queryId(), new Rejection(Reason.UNKNOWN_INSTRUMENT, detail));
+            session.rejectQuery(
+                    query.queryId(),
+                    new Rejection(Reason.UNKNOWN_INSTRUMENT, detail).replaceIfStale(context.getNode(), referenceData));
         }
     }
 
@@ -371,9 +373,7 @@ final class QueryHandler {
             if (instrument == null) {
                 session.rejectQuery(
                         queryId,
-                        referenceData.isLoaded()
-                                ? Rejection.ofUnknownInstrument(instrumentId)
-                                : new Rejection(Reason.UNAVAILABLE, SessionRegistry.NOT_LOADED_DETAIL));
+                        Rejection.ofUnknownInstrument(instrumentId).replaceIfStale(context.getNode(), referenceData));
             }
             return instrument;
         }

@@ -1,5 +1,7 @@
 package dev.mulberry.node.gateway;
 
+import dev.mulberry.node.reference.ReferenceData;
+import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.protocol.EarlierCopy;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.Protocol;
@@ -11,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Why a request or query is refused. Those that overload causes are constants, so refusing allocates nothing. */
 final class Rejection {
+    static final Rejection STALE_REFERENCE_DATA =
+            new Rejection(Reason.UNAVAILABLE, "this node may lack the latest accounts and instruments");
+
     private final Reason reason;
     private final byte[] detail;
 
@@ -21,6 +26,11 @@ final class Rejection {
 
     static Rejection ofUnknownInstrument(int instrumentId) {
         return new Rejection(Reason.UNKNOWN_INSTRUMENT, "no instrument has id " + instrumentId);
+    }
+
+    /** Returns this rejection, which says that {@code data} lacks a name, or a transient one if the node may be behind. */
+    Rejection replaceIfStale(NodeContext node, ReferenceData data) {
+        return node.isReferenceDataCurrent(data) ? this : STALE_REFERENCE_DATA;
     }
 
     /** Returns a rejection that names the field, unless {@code value} is within the inclusive range. */

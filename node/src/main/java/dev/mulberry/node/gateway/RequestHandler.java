@@ -5,6 +5,7 @@ import static dev.mulberry.node.gateway.Rejection.selectFirst;
 import dev.mulberry.engine.CommandWriter;
 import dev.mulberry.node.feed.Cursor;
 import dev.mulberry.node.reference.Account;
+import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.protocol.AmendDecoder;
 import dev.mulberry.protocol.BooleanType;
 import dev.mulberry.protocol.CancelDecoder;
@@ -338,7 +339,10 @@ final class RequestHandler {
 
     private void routeCommand(int shardId, PendingCommand command, boolean checksEarlierCopy) {
         if (shardId == UNKNOWN_SHARD) {
-            context.rejectCommand(command, Rejection.ofUnknownInstrument(command.instrumentId));
+            NodeContext node = context.getNode();
+            context.rejectCommand(
+                    command,
+                    Rejection.ofUnknownInstrument(command.instrumentId).replaceIfStale(node, node.getReferenceData()));
             return;
         }
         Rejection rejection = checkLoad(shardId, command);

@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The life cycle of a loop's sessions: logon, report subscription, timers, the flush after each poll, and closing. */
 final class SessionRegistry {
-    static final String NOT_LOADED_DETAIL = "this node is still loading the accounts and instruments";
 
     private static final int MAX_HEARTBEAT_INTERVAL_MILLIS = 600_000;
 
@@ -97,11 +96,8 @@ final class SessionRegistry {
                     Reason.INVALID_ARGUMENT,
                     "heartbeatIntervalMillis must be 1 to " + MAX_HEARTBEAT_INTERVAL_MILLIS + ", not "
                             + intervalMillis);
-        } else if (account == null && !referenceData.isLoaded()) {
-            refuseLogon(session, account, Reason.UNAVAILABLE, NOT_LOADED_DETAIL);
         } else if (account == null || !account.secretHash().matchesSecret(logon.secret())) {
-            context.getCounter("gateway_authentication_failures").increment();
-            refuseLogon(session, account, Reason.AUTHENTICATION_FAILED, "the account or the secret is wrong");
+            refuseCredentials(session, account, referenceData);
         } else if (context.getNode().isDraining() && !AccountRoles.readsAllAccounts(account.role())) {
             refuseLogon(session, account, Reason.SHUTTING_DOWN, DRAINING_DETAIL);
         } else if (session.logOutIfDisabledOperator(account, referenceData)) {
@@ -172,6 +168,17 @@ final class SessionRegistry {
             }
         }
         return !context.getNode().isWarmingUp();
+    }
+
+    /** An unknown name and a wrong secret get the same answer. Only the initial operator's secret is never outdated. */
+    private void refuseCredentials(Session session, @Nullable Account account, ReferenceData referenceData) {
+        if (context.getNode().isReferenceDataCurrent(referenceData)
+                || referenceData.getInitialOperator().equals(account)) {
+            context.getCounter("gateway_authentication_failures").increment();
+            refuseLogon(session, account, Reason.AUTHENTICATION_FAILED, "the account or the secret is wrong");
+        } else {
+            refuseLogon(session, account, Reason.UNAVAILABLE, Rejection.STALE_REFERENCE_DATA.getDetail());
+        }
     }
 
     private void refuseLogon(Session session, @Nullable Account account, Reason reason, String detail) {

@@ -6,6 +6,7 @@ import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.reference.SecretHash;
 import dev.mulberry.raft.DiskSpace;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,6 +31,7 @@ public final class NodeContext {
     private final AtomicLong rollbackCheckedShardMask = new AtomicLong();
     private volatile Topology topology;
     private volatile ReferenceData referenceData;
+    private volatile boolean controlLeaseExpired;
     private volatile int siteIncarnation;
     private volatile boolean siteReplaced;
     private volatile int siteRulesVersion = EntryWriter.MIN_RULES_VERSION;
@@ -178,6 +180,19 @@ public final class NodeContext {
 
     public ReferenceData getReferenceData() {
         return referenceData;
+    }
+
+    /**
+     * Returns whether a name that {@code data} lacks may be reported as nonexistent. That is false until the node has loaded its
+     * site's changes, while its control lease is expired, and if {@code data} has been replaced since the caller read it.
+     */
+    public boolean isReferenceDataCurrent(ReferenceData data) {
+        return !controlLeaseExpired && data.isLoaded() && data.getVersion() == referenceData.getVersion();
+    }
+
+    /** Only the control loop calls it, after it has published the changes that a renewed lease requires. */
+    public void setControlLeaseExpired(boolean controlLeaseExpired) {
+        this.controlLeaseExpired = controlLeaseExpired;
     }
 
     public void setReferenceData(ReferenceData referenceData) {

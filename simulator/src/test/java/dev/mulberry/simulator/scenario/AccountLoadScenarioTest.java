@@ -3,9 +3,12 @@ package dev.mulberry.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.session.Queries;
+import dev.mulberry.simulator.runtime.SimulatedNode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AccountLoadScenarioTest extends Scenario {
     @Test
@@ -24,5 +27,19 @@ class AccountLoadScenarioTest extends Scenario {
         simulation.runUntil("the load is answered", repeat::isDone);
 
         assertThat(repeat.exceptionNow()).hasMessageContaining("fund-9 was created meanwhile with another secret");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"accounts.list", "dealer.list-counterparties", "dealer.list-quote-protections"})
+    void restartedNodeGivesNoEmptyListBeforeItHasCaughtUp(String command) {
+        startCluster();
+        simulation.getNodes("a").forEach(SimulatedNode::kill);
+        getNode("a1").start();
+
+        CompletableFuture<String> list =
+                simulation.getOperator("a").sendQuery(Queries.runOperatorCommand(command, List.of()));
+        simulation.runUntil("the command is answered", list::isDone);
+
+        assertThat(list.exceptionNow()).hasMessageContaining("has not caught up");
     }
 }

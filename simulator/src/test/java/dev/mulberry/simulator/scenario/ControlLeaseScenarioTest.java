@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Post;
+import dev.mulberry.client.model.ReportFilter;
 import dev.mulberry.client.session.Queries;
+import dev.mulberry.client.session.ReportQueries;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.control.ChangeResult;
 import dev.mulberry.node.control.ControlJson;
@@ -25,6 +27,7 @@ import dev.mulberry.simulator.runtime.Links;
 import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -72,6 +75,25 @@ class ControlLeaseScenarioTest extends Scenario {
                 .anyMatch(problem -> problem.startsWith("a4: it has been without its site's control leader"));
         simulation.awaitOutcome(dealer.cancel(posting));
         assertThat(listEvents("a", EventType.CANCELLED)).isNotEmpty();
+    }
+
+    @Test
+    void shardLeaderDeniesNoNameWhileItsLeaseIsExpired() {
+        startSites(1);
+        List<ReportFilter> filters = List.of(ReportFilter.ALL.withAccount("fund-9"), ReportFilter.ALL.withFirm("Fund"));
+        killNodes("a1", "a2", "a3");
+        runForMillis(LEASE_MILLIS + 1000);
+        List<CompletableFuture<?>> lists = filters.stream()
+                .<CompletableFuture<?>>map(filter -> simulation
+                        .getOperator("a")
+                        .sendQuery(ReportQueries.readOpenRequests(SHARD_ID, filter, /* requestId= */ 0)))
+                .toList();
+        runForMillis(2000);
+        assertThat(lists).noneMatch(CompletableFuture::isDone);
+
+        Stream.of("a1", "a2", "a3").forEach(name -> getNode(name).start());
+        lists.forEach(
+                list -> assertThatThrownBy(() -> simulation.awaitResult(list)).hasMessageContaining("there is no"));
     }
 
     @Test
