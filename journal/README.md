@@ -88,6 +88,7 @@ describes its own time. The [manual](../README.md#documentation) describes today
 | [When do followers apply?](decisions/deferred-apply.md) | In rounds | No: [on the apply thread](decisions/loop-scheduling.md) |
 | [Who owns the sockets?](decisions/peer-transport.md) | The loops, with TLS in per-thread buffers | Yes |
 | [Who protects a TLS record?](decisions/tls-records.md) | OpenSSL, with a key that is expanded for each record, after BoringSSL's handshake | Yes |
+| [How does a client learn of a revoked key?](decisions/signed-revocations.md) | From any node, with the authority's signature | Yes |
 | [How long may a TLS key be used?](decisions/tls-key-limit.md) | A stream closes after 256 GiB | Yes |
 | [How does a gateway talk to a shard?](decisions/gateway-feed.md) | Through one ordered subscription, with no retransmission | Yes |
 | [How much of a loop may background work take?](decisions/background-share.md) | One slice of each iteration, and a third of the time | Yes |

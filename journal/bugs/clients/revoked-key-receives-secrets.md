@@ -7,8 +7,8 @@
 **Fix.** The client library reads `revoked-keys` beside `ca.pem` after each handshake, before the logon. A listed key fails like a
 node that is down, so the session moves on. A running node that finds its own key listed exits with 78.
 
-**Rejected.** Sending the list with the logon answer protects no first connection, which is the one that carries the secret. So a
-client without the file still trusts a leaked key.
+**Rejected at first.** Sending the list with the logon answer protects no first connection. It does protect every later one, so
+[nodes now send it](../../decisions/signed-revocations.md).
 
 **Test.** `RevokedKeyTest`.
 

@@ -196,6 +196,15 @@
   <!-- Gateway: sent once to a connection without a subscription, when the node is warm and reaches every shard. -->
   <sbe:message name="NodeReady" id="9" sinceVersion="1"/>
 
+  <!--
+    Gateway: sent after LogonAccepted for each revoked node key, and when another is revoked. If the signature is valid,
+    send no Logon to a node with that key.
+  -->
+  <sbe:message name="KeyRevoked" id="27" sinceVersion="5">
+    <data name="keyHash" id="1" type="varText" description="The SHA-256 of the key's SubjectPublicKeyInfo, in lower-case hexadecimal"/>
+    <data name="signature" id="2" type="varText" description="In Base64, the authority's SHA256withECDSA signature of 'Mulberry revoked key ' and keyHash"/>
+  </sbe:message>
+
   <!-- Client: limits the SubscribeReports that follows to some shards. Requests for any other shard are rejected, except cancels, whose only report is an unlogged CANCEL_PENDING. -->
   <sbe:message name="SelectShards" id="15" sinceVersion="1">
     <field name="shardMask" id="1" type="uint64" description="One bit for each shard id"/>

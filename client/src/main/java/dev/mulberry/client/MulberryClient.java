@@ -4,7 +4,6 @@ import dev.mulberry.client.session.LeaderRoute;
 import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.client.session.SessionOptions;
 import dev.mulberry.transport.HandshakeHandler;
-import dev.mulberry.transport.RevokedKeysFile;
 import dev.mulberry.transport.Sockets;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelOption;
@@ -47,7 +46,7 @@ public final class MulberryClient implements AutoCloseable {
     private final AtomicInteger sessionCount = new AtomicInteger();
     private final InstrumentDirectory directory = new InstrumentDirectory();
 
-    private MulberryClient(SslContext sslContext, Path revokedKeysFile, int threadCount) {
+    private MulberryClient(SslContext sslContext, RevokedNodeKeys revokedKeys, int threadCount) {
 
         eventLoopGroup = new MultiThreadIoEventLoopGroup(
                 threadCount,
@@ -55,7 +54,7 @@ public final class MulberryClient implements AutoCloseable {
                 Sockets.createIoHandlerFactory());
         Bootstrap bootstrap = new Bootstrap().channel(Sockets.getChannelType()).option(ChannelOption.TCP_NODELAY, true);
         for (int index = 0; index < threadCount; index++) {
-            loops.add(new SessionLoop(eventLoopGroup.next(), bootstrap, sslContext, revokedKeysFile));
+            loops.add(new SessionLoop(eventLoopGroup.next(), bootstrap, sslContext, revokedKeys));
         }
     }
 
@@ -67,7 +66,7 @@ public final class MulberryClient implements AutoCloseable {
     /**
      * Creates a client that accepts only nodes whose certificate was issued by the authority in the PEM file and names the
      * host that was dialled. If the file {@code revoked-keys} is in the same directory, each connection reads it and refuses
-     * the keys that it lists.
+     * the keys that it lists. The client also refuses each key that any of its nodes has reported as revoked.
      */
     public static MulberryClient create(Path authorityCertificateFile, int threadCount) throws IOException {
         if (threadCount < 1) {
@@ -76,8 +75,7 @@ public final class MulberryClient implements AutoCloseable {
         try (InputStream certificates = Files.newInputStream(authorityCertificateFile)) {
             SslContext sslContext = HandshakeHandler.buildContext(
                     SslContextBuilder.forClient().trustManager(certificates).endpointIdentificationAlgorithm("HTTPS"));
-            return new MulberryClient(
-                    sslContext, authorityCertificateFile.resolveSibling(RevokedKeysFile.NAME), threadCount);
+            return new MulberryClient(sslContext, new RevokedNodeKeys(authorityCertificateFile), threadCount);
         }
     }
 

@@ -9,7 +9,6 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -27,19 +26,19 @@ final class SessionLoop {
     private final SingleThreadIoEventLoop eventLoop;
     private final Bootstrap bootstrap;
     private final SslContext sslContext;
-    private final Path revokedKeysFile;
+    private final RevokedNodeKeys revokedKeys;
     private final CallQueue calls;
     private final SessionTimers timers = new SessionTimers();
     private final Map<InetSocketAddress, HandshakeLimiter> limitersByAddress = new HashMap<>();
     private final SessionCodecs codecs = new SessionCodecs();
     private final Map<List<InetSocketAddress>, Integer> lastHomeIndexes = new ConcurrentHashMap<>();
 
-    SessionLoop(EventLoop eventLoop, Bootstrap template, SslContext sslContext, Path revokedKeysFile) {
+    SessionLoop(EventLoop eventLoop, Bootstrap template, SslContext sslContext, RevokedNodeKeys revokedKeys) {
         this.eventLoop = (SingleThreadIoEventLoop) eventLoop;
         this.calls = new CallQueue(eventLoop);
         this.bootstrap = template.clone(eventLoop).resolver(BackgroundResolvers.SYSTEM);
         this.sslContext = sslContext;
-        this.revokedKeysFile = revokedKeysFile;
+        this.revokedKeys = revokedKeys;
         eventLoop.scheduleWithFixedDelay(timers::pollDueSessions, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
@@ -91,7 +90,7 @@ final class SessionLoop {
             @Override
             public Connection openConnection(int nodeIndex, Listener listener) {
                 InetSocketAddress address = nodeAddresses.get(nodeIndex);
-                TlsConnection connection = new TlsConnection(address, revokedKeysFile, eventLoop, listener, driver);
+                TlsConnection connection = new TlsConnection(address, revokedKeys, eventLoop, listener, driver);
                 connection.connect(
                         bootstrap,
                         sslContext,

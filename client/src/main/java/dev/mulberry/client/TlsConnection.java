@@ -2,9 +2,9 @@ package dev.mulberry.client;
 
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.session.Connector;
+import dev.mulberry.protocol.KeyRevocation;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.transport.HandshakeHandler;
-import dev.mulberry.transport.RevokedKeysFile;
 import dev.mulberry.transport.TlsHandover;
 import dev.mulberry.transport.TlsStream;
 import io.netty.bootstrap.Bootstrap;
@@ -20,7 +20,6 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.ClosedChannelException;
-import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.util.Objects;
 import javax.net.ssl.SSLSession;
@@ -35,7 +34,7 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Connec
     private static final Logger LOGGER = LoggerFactory.getLogger(TlsConnection.class);
 
     private final InetSocketAddress address;
-    private final Path revokedKeysFile;
+    private final RevokedNodeKeys revokedKeys;
     private final IoEventLoop eventLoop;
     private final Connector.Listener listener;
     private final SessionDriver driver;
@@ -46,12 +45,12 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Connec
 
     TlsConnection(
             InetSocketAddress address,
-            Path revokedKeysFile,
+            RevokedNodeKeys revokedKeys,
             IoEventLoop eventLoop,
             Connector.Listener listener,
             SessionDriver driver) {
         this.address = address;
-        this.revokedKeysFile = revokedKeysFile;
+        this.revokedKeys = revokedKeys;
         this.eventLoop = eventLoop;
         this.listener = listener;
         this.driver = driver;
@@ -98,6 +97,11 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Connec
         } else if (channel != null && channel.isOpen()) {
             channel.close();
         }
+    }
+
+    @Override
+    public void recordRevocation(KeyRevocation revocation) {
+        revokedKeys.addRevocation(revocation);
     }
 
     @Override
@@ -152,15 +156,12 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Connec
         try {
             SSLSession session =
                     context.pipeline().get(SslHandler.class).engine().getSession();
-            if (!RevokedKeysFile.readHashes(revokedKeysFile)
-                    .contains(RevokedKeysFile.hashKey(session.getPeerCertificates()[0]))) {
-                return true;
-            }
-            reportFailure(new IOException("the node's key is listed in " + revokedKeysFile));
+            revokedKeys.requireValidKey(session.getPeerCertificates()[0]);
+            return true;
         } catch (IOException e) {
-            reportFailure(new IOException("cannot check the node's key against " + revokedKeysFile + ": " + e, e));
+            reportFailure(e);
+            return false;
         }
-        return false;
     }
 
     /** No bytes can arrive before this, because a node sends nothing until it has received a logon. */

@@ -3,6 +3,8 @@ package dev.mulberry.client;
 import dev.mulberry.protocol.Frame;
 import dev.mulberry.protocol.FrameReader;
 import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.KeyRevocation;
+import dev.mulberry.protocol.KeyRevokedEncoder;
 import dev.mulberry.protocol.LogonAcceptedEncoder;
 import dev.mulberry.protocol.LogonDecoder;
 import dev.mulberry.protocol.OrderDecoder;
@@ -18,6 +20,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import javax.net.ssl.SSLContext;
@@ -25,6 +28,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** A loopback TLS server for one connection. It accepts any logon and passes each order to a script. */
 final class FakeGateway implements AutoCloseable {
+    /** Sent after the logon. */
+    final List<KeyRevocation> revocations = new CopyOnWriteArrayList<>();
+
     private final ServerSocket serverSocket;
     private final BiConsumer<OrderDecoder, FrameWriter> orderScript;
     private final AtomicInteger logonCount = new AtomicInteger();
@@ -76,6 +82,9 @@ final class FakeGateway implements AutoCloseable {
                     .siteCount((short) 3)
                     .shardCount((short) 1)
                     .otherSites(""));
+            revocations.forEach(revocation -> writer.endFrame(writer.beginFrame(new KeyRevokedEncoder())
+                    .keyHash(revocation.keyHash())
+                    .signature(revocation.signature())));
         } else if (frame.getTemplateId() == SubscribeReportsDecoder.TEMPLATE_ID) {
             StreamPositionsEncoder positions = writer.beginFrame(new StreamPositionsEncoder());
             positions.cursorsCount(1).next().shard((short) 0).putCursor(0, 0, 0);

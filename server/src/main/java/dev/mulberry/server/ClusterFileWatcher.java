@@ -3,6 +3,7 @@ package dev.mulberry.server;
 import dev.mulberry.node.reference.SecretHash;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.Topology;
+import dev.mulberry.protocol.KeyRevocation;
 import dev.mulberry.protocol.SiteAddresses;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.ConfigurationException;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +35,7 @@ final class ClusterFileWatcher implements PeerDirectory {
     private volatile ClusterConfiguration cluster;
     private volatile String otherSiteAddresses;
     private final Set<String> revokedKeyHashes = ConcurrentHashMap.newKeySet();
+    private volatile List<KeyRevocation> keyRevocations = List.of();
     private boolean isRevokedKeysFileReadable = true;
     private long modificationTimeMillis;
     private long hashModificationTimeMillis;
@@ -57,6 +60,11 @@ final class ClusterFileWatcher implements PeerDirectory {
     @Override
     public boolean isKeyRevoked(String keyHash) {
         return revokedKeyHashes.contains(keyHash);
+    }
+
+    @Override
+    public List<KeyRevocation> getKeyRevocations() {
+        return keyRevocations;
     }
 
     @Override
@@ -87,6 +95,9 @@ final class ClusterFileWatcher implements PeerDirectory {
             if (revokedKeyHashes.addAll(RevokedKeys.readHashes(cluster))) {
                 LOGGER.info("the number of revoked node keys is now {}", revokedKeyHashes.size());
             }
+            keyRevocations = Stream.concat(keyRevocations.stream(), RevokedKeys.readRevocations(cluster).stream())
+                    .distinct()
+                    .toList();
             isRevokedKeysFileReadable = true;
         } catch (ConfigurationException e) {
             if (isRevokedKeysFileReadable) {

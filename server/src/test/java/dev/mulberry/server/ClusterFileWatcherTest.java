@@ -3,12 +3,14 @@ package dev.mulberry.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mulberry.protocol.KeyRevocation;
 import dev.mulberry.server.config.ClusterConfiguration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,6 +74,21 @@ class ClusterFileWatcherTest {
             watcher.reloadRevokedKeys();
             assertThat(watcher.isKeyRevoked(hash)).isTrue();
         }
+    }
+
+    @Test
+    void appendsEachCompleteSignedRevocationOnce() throws IOException {
+        String firstLine = "a".repeat(64) + " CN=a2 signature=AAAA\n";
+        String secondLine = "b".repeat(64) + " CN=a3 signature=BBBB\r\n";
+
+        for (String text :
+                List.of(firstLine, "", secondLine.substring(0, secondLine.length() - 3), secondLine + firstLine)) {
+            Files.writeString(file.resolveSibling("revoked-keys"), text);
+            watcher.reloadRevokedKeys();
+        }
+
+        assertThat(watcher.getKeyRevocations())
+                .containsExactly(new KeyRevocation("a".repeat(64), "AAAA"), new KeyRevocation("b".repeat(64), "BBBB"));
     }
 
     @ParameterizedTest

@@ -13,7 +13,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** Reads the file that lists replaced node keys, one a line: the SHA-256 hash of the public key, and the certificate's subject. */
+/** Reads the file that lists replaced node keys, one a line: the SHA-256 hash of the public key, the certificate's subject and the authority's signature. */
 public final class RevokedKeysFile {
     /** The file's name, in the directory of the authority's certificate. */
     public static final String NAME = "revoked-keys";
@@ -34,10 +34,11 @@ public final class RevokedKeysFile {
 
     /** Returns no hashes if {@code file} does not exist. */
     public static Set<String> readHashes(Path file) throws IOException {
-        return KEY_HASH.matcher(readText(file))
-                .results()
-                .map(MatchResult::group)
-                .collect(Collectors.toUnmodifiableSet());
+        return parseHashes(readText(file));
+    }
+
+    public static Set<String> parseHashes(String text) {
+        return KEY_HASH.matcher(text).results().map(MatchResult::group).collect(Collectors.toUnmodifiableSet());
     }
 
     /** Returns an empty text if {@code file} does not exist. */

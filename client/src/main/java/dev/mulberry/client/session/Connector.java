@@ -1,6 +1,7 @@
 package dev.mulberry.client.session;
 
 import dev.mulberry.client.model.MulberryException;
+import dev.mulberry.protocol.KeyRevocation;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -25,6 +26,9 @@ public interface Connector {
     interface Connection {
         /** Copies and sends the bytes. Called only after {@link Listener#onConnected}. */
         void write(DirectBuffer buffer, int offset, int length);
+
+        /** Passes on the node's unverified report of a revoked key, for all later connections of the client. */
+        default void recordRevocation(KeyRevocation revocation) {}
 
         void close();
     }

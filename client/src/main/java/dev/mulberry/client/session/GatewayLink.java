@@ -8,6 +8,8 @@ import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.FrameWriterPool;
 import dev.mulberry.protocol.HeartbeatDecoder;
 import dev.mulberry.protocol.HeartbeatEncoder;
+import dev.mulberry.protocol.KeyRevocation;
+import dev.mulberry.protocol.KeyRevokedDecoder;
 import dev.mulberry.protocol.LogonAcceptedDecoder;
 import dev.mulberry.protocol.LogonEncoder;
 import dev.mulberry.protocol.LogoutDecoder;
@@ -302,6 +304,10 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
                 clearAnswerDeadline();
                 endSilence();
                 owner.onFrame(this, frame);
+            }
+            case KeyRevokedDecoder.TEMPLATE_ID -> {
+                KeyRevokedDecoder revoked = frame.decode(new KeyRevokedDecoder());
+                connection.recordRevocation(new KeyRevocation(revoked.keyHash(), revoked.signature()));
             }
             case NodeReadyDecoder.TEMPLATE_ID -> nodeReady = true;
             default -> owner.onFrame(this, frame);

@@ -9,6 +9,8 @@ import dev.mulberry.node.runtime.RateLimiter;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.AccountRoles;
 import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.KeyRevocation;
+import dev.mulberry.protocol.KeyRevokedEncoder;
 import dev.mulberry.protocol.LogClosedEncoder;
 import dev.mulberry.protocol.LogoutEncoder;
 import dev.mulberry.protocol.NodeReadyEncoder;
@@ -16,6 +18,7 @@ import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.UnreachableSitesEncoder;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -89,6 +92,7 @@ final class Session extends ReportStreams {
 
     private boolean readinessSent;
     private int sentUnreachableSiteMask = -1;
+    private int sentRevocationCount;
     private int reportAccountId;
     private int disconnectTimeoutMillis;
     private int pendingCommandCount;
@@ -261,6 +265,17 @@ final class Session extends ReportStreams {
             sentUnreachableSiteMask = siteMask;
             FrameWriter writer = getOutput();
             writer.endFrame(writer.beginFrame(new UnreachableSitesEncoder()).siteMask((short) siteMask));
+        }
+    }
+
+    /** Sends those of {@code revocations}, which only grows at its end, that the client has not been sent. */
+    void sendRevocations(List<KeyRevocation> revocations) {
+        while (sentRevocationCount < revocations.size() && isAuthenticated()) {
+            KeyRevocation revocation = revocations.get(sentRevocationCount++);
+            FrameWriter writer = getOutput();
+            writer.endFrame(writer.beginFrame(new KeyRevokedEncoder())
+                    .keyHash(revocation.keyHash())
+                    .signature(revocation.signature()));
         }
     }
 

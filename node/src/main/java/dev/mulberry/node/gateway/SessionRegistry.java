@@ -11,6 +11,7 @@ import dev.mulberry.protocol.AccountRoles;
 import dev.mulberry.protocol.BooleanType;
 import dev.mulberry.protocol.Frame;
 import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.KeyRevocation;
 import dev.mulberry.protocol.LimitReportsDecoder;
 import dev.mulberry.protocol.LogonAcceptedDecoder;
 import dev.mulberry.protocol.LogonAcceptedEncoder;
@@ -213,6 +214,7 @@ final class SessionRegistry {
                 .requestIdSlot((short) requestIdSlot)
                 .referenceTimestamp(context.getNode().getClockGuard().readReferenceNanos())
                 .otherSites(context.getNode().getOtherSiteAddresses()));
+        session.sendRevocations(context.getNode().getKeyRevocations());
     }
 
     private int findUnreachableSites() {
@@ -303,6 +305,7 @@ final class SessionRegistry {
     private final class SweepSlice {
         private final boolean nodeReady = isNodeReady();
         private final int unreachableSiteMask = findUnreachableSites();
+        private final List<KeyRevocation> revocations = context.getNode().getKeyRevocations();
         private int drainBudget = context.getNode().isDraining() ? MAX_DRAINED_PER_SLICE : 0;
         private int remainingCount = Math.min(sweepOrder.size(), SWEEP_SLICE_SIZE);
 
@@ -334,6 +337,7 @@ final class SessionRegistry {
             }
             if (!session.isClosed()) {
                 session.sendUnreachableSites(unreachableSiteMask);
+                session.sendRevocations(revocations);
                 checkSession(session, nowNanos);
                 sweepOrder.add(session);
             }

@@ -4,6 +4,7 @@ import dev.mulberry.clock.ClockGuard;
 import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.reference.SecretHash;
+import dev.mulberry.protocol.KeyRevocation;
 import dev.mulberry.raft.DiskSpace;
 import java.util.Collections;
 import java.util.List;
@@ -52,6 +53,7 @@ public final class NodeContext {
     private volatile boolean certificateExpired;
     private volatile boolean shuttingDown;
     private volatile Supplier<String> otherSiteAddresses = () -> "";
+    private volatile Supplier<List<KeyRevocation>> keyRevocations = List::of;
 
     public NodeContext(
             int nodeId, Topology topology, NodeSettings settings, ClockGuard clockGuard, ReferenceData referenceData) {
@@ -322,6 +324,15 @@ public final class NodeContext {
     /** Sets the {@code source} of that value, which must be thread-safe. */
     public void setOtherSiteAddresses(Supplier<String> source) {
         otherSiteAddresses = source;
+    }
+
+    /** Returns the revocations that clients are sent. A later result only appends to an earlier one. */
+    public List<KeyRevocation> getKeyRevocations() {
+        return keyRevocations.get();
+    }
+
+    public void setKeyRevocations(Supplier<List<KeyRevocation>> source) {
+        keyRevocations = source;
     }
 
     public boolean isShuttingDown() {

@@ -11,6 +11,7 @@ import dev.mulberry.protocol.ExecutionReportDecoder;
 import dev.mulberry.protocol.Frame;
 import dev.mulberry.protocol.FrameReader;
 import dev.mulberry.protocol.FrameWriter;
+import dev.mulberry.protocol.KeyRevokedDecoder;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.LogonAcceptedDecoder;
 import dev.mulberry.protocol.LogonEncoder;
@@ -54,6 +55,7 @@ final class FakeClient implements ClientConnection {
     /** The reasons of rejected requests and queries, and of a logout. */
     final List<Reason> reasons = new ArrayList<>();
 
+    final List<String> revokedKeyHashes = new ArrayList<>();
     final List<String> details = new ArrayList<>();
     /** The cursor that requests and queries carry. */
     Cursor requestCursor = new Cursor();
@@ -269,6 +271,8 @@ final class FakeClient implements ClientConnection {
         switch (frame.getTemplateId()) {
             case LogonAcceptedDecoder.TEMPLATE_ID ->
                 site = NodeId.getSite(frame.decode(new LogonAcceptedDecoder()).nodeId());
+            case KeyRevokedDecoder.TEMPLATE_ID ->
+                revokedKeyHashes.add(frame.decode(new KeyRevokedDecoder()).keyHash());
             case ExecutionReportDecoder.TEMPLATE_ID -> onReport(frame.decode(new ExecutionReportDecoder()));
             case StreamPositionsDecoder.TEMPLATE_ID ->
                 frame.decode(new StreamPositionsDecoder())

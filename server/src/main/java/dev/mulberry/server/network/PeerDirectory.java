@@ -1,7 +1,9 @@
 package dev.mulberry.server.network;
 
 import dev.mulberry.node.runtime.Topology;
+import dev.mulberry.protocol.KeyRevocation;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Optional;
 
 /** The nodes with which a node may exchange messages. Thread-safe; the answers can change while the node runs. */
@@ -19,5 +21,10 @@ public interface PeerDirectory {
     /** Returns whether the key with {@code keyHash} has been replaced, so that its holder is no peer. */
     default boolean isKeyRevoked(String keyHash) {
         return false;
+    }
+
+    /** Returns the signed revocations. A later result only appends to an earlier one. */
+    default List<KeyRevocation> getKeyRevocations() {
+        return List.of();
     }
 }

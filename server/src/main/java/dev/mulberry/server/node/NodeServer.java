@@ -55,6 +55,7 @@ public final class NodeServer {
                 environment.failureHandler());
         node = new Node(config, fileSystem, continuity, new ThreadRuntime());
         node.getContext().setOtherSiteAddresses(environment.peerDirectory()::getOtherSiteAddresses);
+        node.getContext().setKeyRevocations(environment.peerDirectory()::getKeyRevocations);
         Counters counters = node.getContext().getCounters();
         logWriter = new LogWriter(node.getWriteAheadLog(), counters, environment.failureHandler());
         peers = new PeerNetwork(

@@ -1,6 +1,7 @@
 package dev.mulberry.server.tls;
 
 import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.protocol.KeyRevocation;
 import dev.mulberry.server.config.ConfigurationException;
 import dev.mulberry.server.config.NodeConfiguration;
 import dev.mulberry.storage.file.DurableFiles;
@@ -50,7 +51,7 @@ import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
 
 /**
- * The private certificate authority of one cluster. It signs node certificates and nothing else, so any certificate
+ * The private certificate authority of one cluster. It signs no certificates but those of nodes, so any certificate
  * that it signed proves membership, and the certificate's common name is the node's identity.
  */
 public final class CertificateAuthority {
@@ -107,6 +108,14 @@ public final class CertificateAuthority {
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
                 .addExtension(Extension.subjectAlternativeName, false, getHostNames(node));
         writeCertificate(builder, certificateFile);
+    }
+
+    KeyRevocation signRevocation(String keyHash) throws IOException {
+        try {
+            return KeyRevocation.signKeyHash(keyHash, keyPair.getPrivate());
+        } catch (GeneralSecurityException e) {
+            throw new IOException("cannot sign the revocation of key " + keyHash + ": " + e, e);
+        }
     }
 
     /** Compares the encoded names, because an IPv6 address has many spellings. */

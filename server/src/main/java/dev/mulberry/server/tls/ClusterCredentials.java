@@ -22,6 +22,7 @@ public final class ClusterCredentials {
         for (NodeConfiguration node : cluster.nodes()) {
             updateCertificate(cluster, node, authority);
         }
+        RevokedKeys.signLines(cluster, authority);
         if (!Files.exists(cluster.getOperatorHashFile())) {
             replaceOperatorSecret(cluster);
         }

@@ -125,6 +125,11 @@ class DeploymentFilesTest {
 
         assertThat(RevokedKeys.readHashes(ClusterConfiguration.read(output.resolve("nodes/a3/cluster.toml"))))
                 .containsExactly(RevokedKeysFile.hashKey(CertificateAuthority.readCertificate(oldFile)));
+        assertThat(RevokedKeys.readRevocations(ClusterConfiguration.read(output.resolve("nodes/a3/cluster.toml"))))
+                .singleElement()
+                .matches(revocation -> revocation.isSignedBy(
+                        CertificateAuthority.readCertificate(cluster.getAuthorityCertificateFile())
+                                .getPublicKey()));
         assertThat(NodeTls.read(cluster, cluster.getNode("a1"))).isNotNull();
         Files.copy(oldFile, output.resolve("a1.pem"), StandardCopyOption.REPLACE_EXISTING);
         assertThatThrownBy(() -> NodeTls.read(cluster, cluster.getNode("a1"))).hasMessageContaining("revoked-keys");
