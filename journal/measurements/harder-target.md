@@ -21,3 +21,9 @@ In that run with 10 million postings, the load took 287 s, the restart 98 s and 
 The heal took 76 s, with 1,006,694 early cancels at the returning site, the probes' included. No order was refused, and the median took 15 to 20 ms. The slowest cancel took 1.34 to 1.35 s at all
 three sites, which misses the target of 1 s. That the three agree points to the client, whose two threads also read the drop copy and the dealers' reports, or to the shared CPUs; it was not traced.
 Before the heal, with no background work, replacing 25,000 postings a second already gave cancels of 0.8 s.
+
+## The day, with both changes
+
+Pacing the parking lowered the median order after the load of 10 million postings from 230 to 450 ms to 29 to 37 ms. The slowest cancel of the close rose from 0.76 to 1.28 s, which may be the host's
+noise: there was one run of each. While the third site restarted on the same CPUs, the other two answered within 3.2 s. That close gave 10,008,555 reports, so 8,555 postings were
+also cancelled by a second site, as happens while their home is not known to have the close. Test runs shared the CPUs during that load.
