@@ -52,3 +52,22 @@ What each run taught:
 4. **The two-minute target is missed on these machines.** Sites a and b imported c's 40 million events in about 90 s. Site c
    had 107 million to import and was held to about 750,000 a second or less, while its median answer rose from 22 to 36 ms.
    Run 1 shows what ignoring that limit costs.
+
+## Power loss under load, for release 0.7.0
+
+**The question, written before the run.** Checkpoints now follow another schedule, and a busy loop paces itself by its log. One host cannot drop unsynced writes.
+Does every answer that a client received still hold after a real power loss of a node, of a site and of all nine nodes? Nine machines of two cores and one for the load are the
+smallest cluster in which each node loses its power alone.
+
+**The run.** Commit cf2cde10, `bench --config ... --rate 8000 --duration 240s --connections 600 --instruments 2000 --seed 91`, with a log of 64 MiB so that checkpoints never
+paused, and no warm-up. Each restart began 3 s after the power loss, without its continuity record, as after a reboot. The clocks were not offset.
+
+| Second | Power loss | Then |
+|---|---|---|
+| 15 and 35 | a1, and then b2 | The others kept filling |
+| 65 | Site c | Attested from second 88. The venue was back at its full rate by second 114 |
+| 145 | All nine nodes | Attested from second 172. Full rate by second 198 |
+
+**There was no violation in 2,692,342 requests, and the three digests were equal.** About 473,000 requests of the two outages have no final outcome, which matches
+the count of `OUTCOME_UNKNOWN` answers. This is one run. The machines keep direct writes at a power loss and tear no block, so it tests history, snapshots and the order of
+their syncs, and not the log's own flush. It predates the start of a replacement site from a snapshot.
