@@ -40,7 +40,7 @@ final class CounterpartyProposer {
         if (shard.getNodeContext().getSiteRulesVersion() < Counterparties.FIRST_RULES_VERSION) {
             return;
         }
-        int firmlessCount = data.getFirms().getAccounts(Firm.NONE).size();
+        int firmlessCount = data.getFirms().countAccounts(Firm.NONE);
         boolean hasNewAccounts = data.getAccounts().size() != proposedAccountCount;
         if (hasNewAccounts || firmlessCount != proposedFirmlessCount) {
             proposedAccountCount = data.getAccounts().size();

@@ -64,9 +64,13 @@ public final class Firms {
         return Objects.requireNonNullElse(encodedNamesByAccountId.findElement(accountId), NO_NAME);
     }
 
-    /** Returns the accounts of {@code firm}, in id order. */
+    /** Returns a new list of the accounts of {@code firm}, in id order. */
     public List<Account> getAccounts(Firm firm) {
         return Arrays.stream(getAccountIds(firm)).mapToObj(accounts::get).toList();
+    }
+
+    public int countAccounts(Firm firm) {
+        return getAccountIds(firm).length;
     }
 
     /** Returns the table of {@code allAccounts}, which differ from this one's by {@code changedAccounts}. New firms must continue the existing ids. */

@@ -206,6 +206,6 @@ public final class UsageSurvey implements LoopService {
                                             .mapToLong(usage -> usage.available()[index])
                                             .sum()))));
         }
-        return new FirmPage.Row(firm.name(), data.getFirms().getAccounts(firm).size(), maxValue, usageBySite);
+        return new FirmPage.Row(firm.name(), data.getFirms().countAccounts(firm), maxValue, usageBySite);
     }
 }
