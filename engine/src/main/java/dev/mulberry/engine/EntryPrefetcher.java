@@ -16,6 +16,7 @@ import dev.mulberry.engine.event.EventPeeker;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.ledger.RowPrefetcher;
 import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Side;
 import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
@@ -52,6 +53,7 @@ final class EntryPrefetcher {
     private int announcedBytes;
     private int scanOffset;
     private int importEndOffset;
+    private int importOrigin;
     private int entryEndOffset;
 
     EntryPrefetcher(ShardState state) {
@@ -122,6 +124,8 @@ final class EntryPrefetcher {
                 offset + Integer.BYTES + MessageHeaderDecoder.templateIdEncodingOffset(), ByteOrder.LITTLE_ENDIAN);
         if (templateId == ImportCommandDecoder.TEMPLATE_ID && bodyLength >= Importer.EVENTS_OFFSET) {
             importEndOffset = body + bodyLength;
+            importOrigin = Math.clamp(
+                    entry.getByte(body + ImportCommandDecoder.originEncodingOffset()), 0, Protocol.MAX_SITE_COUNT - 1);
             return body + Importer.EVENTS_OFFSET;
         }
         if (templateId == OrderCommandDecoder.TEMPLATE_ID
@@ -190,6 +194,9 @@ final class EntryPrefetcher {
     }
 
     private void scanFields(DirectBuffer entry, int offset, long varintEnds, EventType type) {
+        if (type == EventType.FILL || type == EventType.REPRICED || type == EventType.POSTED) {
+            rows.addRemoteRequest(importOrigin, (int) peekVarint(entry, offset, varintEnds, ACCOUNT_ID));
+        }
         switch (type) {
             case FILL ->
                 scanPosting(

@@ -4,6 +4,7 @@ import static dev.mulberry.engine.state.Table.NO_ROW;
 
 import dev.mulberry.engine.site.Controls;
 import dev.mulberry.engine.site.ShardClock;
+import dev.mulberry.engine.state.CacheLineLoader;
 import dev.mulberry.engine.state.Cells;
 import dev.mulberry.engine.state.KeyedRows;
 import dev.mulberry.engine.state.RowLayout;
@@ -73,6 +74,10 @@ public final class EvictedIds {
         rangeLists = new KeyedRows(store, name + ".rangeLists", LAYOUT);
         this.clock = clock;
         this.controls = controls;
+    }
+
+    void prefetchAccount(int accountId, CacheLineLoader loader) {
+        loader.addLine(accounts.getAddress(accountId));
     }
 
     public boolean containsId(int accountId, long requestId) {

@@ -5,6 +5,7 @@ import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 import dev.mulberry.engine.site.Controls;
 import dev.mulberry.engine.site.OriginLogs;
 import dev.mulberry.engine.site.ShardClock;
+import dev.mulberry.engine.state.CacheLineLoader;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.Table;
 import java.util.Arrays;
@@ -63,6 +64,10 @@ public final class RemoteRequestIds {
             includeAccount(accountId);
             idsBySite[site].addId(accountId, requestId);
         }
+    }
+
+    public void prefetchAccount(int site, int accountId, CacheLineLoader loader) {
+        idsBySite[site].prefetchAccount(accountId, loader);
     }
 
     public void addTombstone(int accountId, long targetRequestId) {

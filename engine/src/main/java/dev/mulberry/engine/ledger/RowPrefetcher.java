@@ -97,6 +97,11 @@ public final class RowPrefetcher {
         requestCount = Math.min(requestCount + 1, CAPACITY - 1);
     }
 
+    /** Adds an imported event that may be the first of a request. {@code origin} must be a site. */
+    public void addRemoteRequest(int origin, int accountId) {
+        requests.getRemoteIds().prefetchAccount(origin, accountId, loader);
+    }
+
     public void addOrder(int accountId, int instrumentId, int postingSide) {
         addRequest(accountId);
         counterparties.prefetchFirmId(accountId, loader);
