@@ -116,6 +116,7 @@ describes its own time. The [manual](../README.md#documentation) describes today
 - [CPU per request in the client library and the gateway](measurements/client-cpu.md)
 - [Loops spin on CPUs of their own](measurements/dedicated-cpus.md)
 - [The engine's cost per request](measurements/engine-speed.md)
+- [What the engine costs in the cluster](measurements/engine-in-the-cluster.md)
 - [What a request costs a gateway loop](measurements/gateway-cost.md)
 - [A second thread for a busy gateway loop](measurements/gateway-capacity.md)
 - [The load generator's own delay](measurements/generator-tail.md)

@@ -15,7 +15,7 @@ So the benchmark measured a cheaper path than theirs.
 
 A copy of `ShippingBenchmark open 100000 1` with long, tagged ids sent 142 instead of 104 bytes per request between sites, and 835 instead of 740 within them.
 The whole simulation's CPU time was 14% higher, in one pair of runs on a busy host and with compilation still going on, so that figure only says to look further.
-Encoding an id as its difference from the event's timestamp would save most of its bytes. That was not tried.
+Encoding an id as its difference from the event's timestamp [later saved](event-encoding.md#request-ids-from-a-clock) most of its bytes.
 
 ## Options
 

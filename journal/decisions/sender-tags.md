@@ -26,8 +26,8 @@ copies the tag, and the library compares it. An exhaustive model of three sessio
 after a lost connection. A first report without a tag counts as the session's own, because a standby process may have resent
 the request. That also makes one rule serve a site that still runs rules version 5.
 
-A tagged event has its type code plus 128, and the tag is its last varint. At the front it would shift every index that the
-prefetcher reads. At the end, only `isPartialFill` has to step over it. `EventLog` attaches the tag to the next event with the
+The tag is 4 bytes after an event's varints, which a [flag](event-encoding.md#request-ids-from-a-clock) announces. At the front it would shift every index that the
+prefetcher reads. `EventLog` attaches the tag to the next event with the
 request's id, not to the next event: an amend can first log the rejection of the reduction that it supersedes.
 
 **What the model left out.** It has one report per request.
