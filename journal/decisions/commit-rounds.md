@@ -44,7 +44,7 @@ Three runs on a development machine with 1 to 9 cores of steal gave counts, and 
 
 ## Choice
 
-Rounds without alignment (`CommitRounds`). They had the shortest tail at the peak, and need no message and no wait for a peer. Below the peak they trade
+Rounds without alignment (`CommitRounds`). They had the shortest tail at the peak in these runs, and need no message and no wait for a peer. Below the peak they trade
 0.15 to 0.5 ms for CPU time, so they run only above 4 MB/s of log records, about a quarter of the peak. They need one shard loop per node and `log_io_uring`.
 
 The measured variant slept on the log when a peer's round number was current, which without alignment was chance. The chosen one sleeps on it once the
@@ -52,6 +52,28 @@ previous round's requests are answered, so an acknowledgement that a client awai
 
 **Imports have entries of their own.** They are two thirds of a leader's events and arrive in bursts of about 400 µs, and the answers to an entry's orders waited for them.
 They now follow in entries of at most 4 KiB, which the loop applies after it has sent the answers. That makes about 0.07 more entries per request, in the same messages.
+
+**A busy node ships a quiet shard every 20 ms instead of 12, and its shards on different ticks.** They shared a tick per receiving node, which saved writes before the WAN tick
+and delivered seven shards' imports at once. In virtual time, `IMPORTED` events fell from 0.116 to 0.086 per request. The price is staleness: a reprice or cancel reaches the other sites
+4 ms later on average, and confirmations took 3 ms longer at the median and 6 at p99. That comparison also switched rounds on. False refusals and local fills were not compared.
+
+## Result
+
+Four more switched runs of 27 s, with about eight periods per variant. All variants have the WAN tick. Each cell lists three runs at 150,000 orders/s, with 0.15, 0.2 and 0.0 cores of steal, and then one at 120,000.
+
+| Variant | Shard loops, µs per request | Idle cores | Mean latency, ms | Over 4 ms, % |
+|---|---|---|---|---|
+| No rounds, imports in the requests' entries | 40.1, 39.4, 39.4; 48.5 | 4.1, 4.0, 4.4; 6.8 | 2.86, 3.28, 2.48; 1.95 | 9.8, 20.7, 2.7; 0.3 |
+| Rounds | 37.7, 38.0, 37.3; 44.0 | 4.5, 4.6, 5.1; 7.7 | 3.23, 3.32, 2.65; 2.25 | 17.2, 20.8, 3.7; 0.3 |
+| And imports in their own entries | 38.0, 38.5, 37.5; 44.0 | 4.3, 4.3, 4.8; 7.6 | 2.87, 3.37, 2.65; 2.18 | 7.3, 20.9, 3.2; 0.5 |
+| **And shipping every 20 ms, spread** (chosen) | 38.4, 37.9, 36.2; 44.0 | 4.7, 4.6, 5.1; 8.1 | 2.94, 3.08, 2.40; 2.10 | 9.5, 12.6, 1.5; 0.3 |
+| And always sleeping on the log | 33.9, 34.5, 34.0; 38.2 | 5.2, 5.0, 5.7; 9.0 | 3.30, 4.06, 2.98; 2.77 | 16.3, 43.9, 7.7; 3.8 |
+
+The gain at the peak is 1.5 to 3.2 µs per request and 0.6 idle cores, at about the same mean latency and with a shorter tail. The aim was 8 µs and loops that are 70% busy, and **it is missed**:
+the busiest loop is 88 to 94% busy. Iterations over 1 ms take under 2% of a loop's time in these variants. The whole runs, as mixtures of all variants, had a fill p99 of 7.9, 10.4, 7.8 and 5.7 ms.
+
+Always sleeping on the log saves another 2 to 6 µs for 0.4 to 1.0 ms, so it is not used. Of a loop's 37 µs, about 17 are the engines with their listeners and the answers' writes. The
+rest is spread over system calls and cache misses on per-shard objects. The flight recorder's samples take 1.5%.
 
 ## Wrong guesses
 

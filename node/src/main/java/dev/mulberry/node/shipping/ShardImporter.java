@@ -215,7 +215,7 @@ final class ShardImporter {
         hasUrgentBatch = false;
         hasConfirmationRequest = false;
         importDeadlineNanos = Loop.NO_DEADLINE;
-        quietFromNanos = nowNanos + ShippingTicks.QUIET_NANOS;
+        quietFromNanos = ticks.computeQuietStart(nowNanos);
         for (int mask = queuedOriginMask; mask != 0; mask &= mask - 1) {
             OriginImporter importer = getFirstImporter(mask);
             if (importer.hasUnproposedEvents()) {

@@ -1,7 +1,6 @@
 package dev.mulberry.node.shipping;
 
 import dev.mulberry.node.runtime.Loop;
-import dev.mulberry.node.runtime.NodeId;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -9,17 +8,21 @@ import java.util.concurrent.TimeUnit;
  * peer. A batch with fills asks one of the two peers for an immediate import, which takes the other site's waiting batch along.
  * Without such requests a shard imports half an interval before it sends, so that both peers' batches share one entry.
  *
- * <p>On a busy node, a shard uses only every second or third tick, and the shards import at different times. Otherwise orders
- * would wait behind the imports of all shards at once. All shards with the same receiving node use the same tick, so the writes
- * fall in proportion. See journal/decisions/pacing.md and journal/measurements/shard-loop-cpu.md.
+ * <p>On a busy node, a shard uses only every second to fifth tick, because each batch costs an entry and an event at three sites.
+ * The shards then send and import at different times. Otherwise orders would wait behind the imports of many shards at once. See
+ * journal/decisions/pacing.md and journal/decisions/commit-rounds.md.
  */
 final class ShippingTicks {
     /** A shard that has not shipped for this long gains nothing from batching. */
-    static final long QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long MIN_QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
-    private static final int MAX_SKIPPED_TICK_COUNT = 2;
+    private static final int MAX_SKIPPED_TICK_COUNT = 4;
     private static final int IMPORT_PHASE_COUNT = 7;
+
+    /** Consecutive shards start with different leaders, so a smaller group would not spread one node's shards over all intervals. */
+    private static final int SHARDS_PER_SEND_PHASE = 3;
+
     private static final int CHECK_PHASE_COUNT = 5;
     private static final double MIN_STAGGERED_BUSY_SHARE = 0.15;
 
@@ -33,7 +36,7 @@ final class ShippingTicks {
     }
 
     void setLoadPressure(double loadPressure) {
-        long tickCount = 1 + Math.round(loadPressure * MAX_SKIPPED_TICK_COUNT);
+        long tickCount = 1 + Math.round(loadPressure * loadPressure * MAX_SKIPPED_TICK_COUNT);
         intervalNanos = tickCount * TICK_NANOS;
         // A node starts as the leader of every third shard, so the remainder of the id itself would not spread them.
         importPhaseNanos = shardId / IMPORT_PHASE_COUNT * TICK_NANOS
@@ -59,8 +62,13 @@ final class ShippingTicks {
         return Loop.computeNextTick(nowNanos + phaseNanos, checkIntervalNanos) - phaseNanos;
     }
 
-    long computeNextSendTick(int receiverNodeId, long nowNanos) {
-        long sendPhaseNanos = NodeId.getNumber(receiverNodeId) * TICK_NANOS;
+    /** Returns from when a shard that has just shipped or imported does so again without waiting for a tick. */
+    long computeQuietStart(long nowNanos) {
+        return nowNanos + Math.max(MIN_QUIET_NANOS, intervalNanos + 2 * TICK_NANOS);
+    }
+
+    long computeNextSendTick(long nowNanos) {
+        long sendPhaseNanos = shardId / SHARDS_PER_SEND_PHASE * TICK_NANOS;
         return Loop.computeNextTick(nowNanos + sendPhaseNanos, intervalNanos) - sendPhaseNanos;
     }
 }

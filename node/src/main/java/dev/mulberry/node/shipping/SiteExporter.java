@@ -137,7 +137,7 @@ final class SiteExporter {
         }
         cancelForwarder.flushCancels();
         if (sendDeadlineNanos == Loop.NO_DEADLINE && hasSendableEvents()) {
-            sendDeadlineNanos = ticks.computeNextSendTick(link.getLeaderNodeId(), nowNanos);
+            sendDeadlineNanos = ticks.computeNextSendTick(nowNanos);
         }
         long deadlineNanos = Math.min(sendDeadlineNanos, deferredForwarder.poll(nowNanos));
         for (OutboundStream stream : streamsByOrigin) {
@@ -160,7 +160,7 @@ final class SiteExporter {
         }
         hasUrgentEvent = false;
         hasCancel = false;
-        quietFromNanos = nowNanos + ShippingTicks.QUIET_NANOS;
+        quietFromNanos = ticks.computeQuietStart(nowNanos);
     }
 
     private boolean hasSendableEvents() {

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StreamingTest {
-    private static final int BUSY_TICK_MILLIS = 12;
+    private static final int BUSY_TICK_MILLIS = 20;
 
     private final ThreeSites sites = new ThreeSites(1, 16);
 
