@@ -18,6 +18,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CommitRoundsScenarioTest extends Scenario {
     private static final Duration ORDER_INTERVAL = Duration.ofNanos(250_000);
 
+    /** 1% of accesses take up to 30 times this. With the default, one of them would be a second slow disk, for up to 9 ms. */
+    private static final Duration HEALTHY_DISK_LATENCY = Duration.ofNanos(100_000);
+
     private SimulatedClient trader;
     private SimulatedNode leader;
     private SimulatedNode follower;
@@ -55,6 +58,7 @@ class CommitRoundsScenarioTest extends Scenario {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void oneSlowDiskDelaysNoCommit(boolean isLeaderSlow) {
+        removeDiskOutliers();
         (isLeaderSlow ? leader : follower).setDiskLatency(Duration.ofMillis(100));
 
         assertCommitsKeepUp();
@@ -62,9 +66,17 @@ class CommitRoundsScenarioTest extends Scenario {
 
     @Test
     void pausedFollowerDelaysNoCommit() {
+        removeDiskOutliers();
         follower.pause();
 
         assertCommitsKeepUp();
+    }
+
+    private void removeDiskOutliers() {
+        simulation.getNodes("a").forEach(node -> node.setDiskLatency(HEALTHY_DISK_LATENCY));
+        long initialCount = getCounter(leader.getName(), "commit_rounds");
+        sendOrders(80);
+        assertThat(getCounter(leader.getName(), "commit_rounds")).isGreaterThan(initialCount);
     }
 
     private void assertCommitsKeepUp() {
