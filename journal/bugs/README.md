@@ -203,6 +203,7 @@
 
 ## matching
 
+- [A duplicated message withdrew a dealer's postings below its limit](matching/duplicated-sum-triggers-quote-protection.md)
 - [Emptied shards blocked other dealers](matching/emptied-shards.md)
 - [A queued order filled long after its quota wait](matching/fill-after-quota-wait.md)
 - [Postings filled after their suspension timeout](matching/fill-after-suspension-timeout.md)

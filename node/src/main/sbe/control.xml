@@ -223,6 +223,8 @@
   </sbe:message>
 
   <sbe:message name="ProtectedValues" id="52" sinceVersion="4" description="To the other nodes of a site: what the sender's shards have filled or imported">
+    <field name="senderId" id="5" type="int64" description="Random, and new with each start of the sender"/>
+    <field name="sequence" id="6" type="int64" description="Counts the sender's messages from 1"/>
     <group name="accounts" id="1">
       <field name="accountId" id="2" type="int32"/>
       <field name="triggerCount" id="3" type="int32" description="The site's last trigger that the sender knows"/>

@@ -19,6 +19,7 @@ import java.util.SortedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Gatherers;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Sums what each protected dealer trades in all shards of this site, imports included. Every node keeps the whole sum and may
@@ -36,6 +37,7 @@ final class QuoteProtectionMonitor implements PeriodicService {
     private record Row(int accountId, int triggerCount, long value) {}
 
     private final Int2ObjectHashMap<Window> windowsByAccountId = new Int2ObjectHashMap<>();
+    private final Long2LongHashMap lastSequencesBySenderId = new Long2LongHashMap(0);
     private final NodeContext node;
     private final LoopContext loop;
     private final ProtectedDealers dealers;
@@ -45,6 +47,8 @@ final class QuoteProtectionMonitor implements PeriodicService {
     private long nextCollectionNanos;
     private long nextRepetitionNanos;
     private int announcedTriggerVersion;
+    private long senderId;
+    private long sentCount;
 
     QuoteProtectionMonitor(NodeContext node, LoopContext loop) {
         this.node = node;
@@ -54,7 +58,12 @@ final class QuoteProtectionMonitor implements PeriodicService {
         sender = new ControlSender(loop);
     }
 
+    /** The values are increments, and the transport may duplicate a message. One that a later one has overtaken counts as lost. */
     void onValues(ProtectedValuesDecoder message, long nowNanos) {
+        if (message.sequence() <= lastSequencesBySenderId.get(message.senderId())) {
+            return;
+        }
+        lastSequencesBySenderId.put(message.senderId(), message.sequence());
         for (ProtectedValuesDecoder.AccountsDecoder row : message.accounts()) {
             Dealer dealer = dealers.findDealer(row.accountId());
             if (dealer != null) {
@@ -143,7 +152,12 @@ final class QuoteProtectionMonitor implements PeriodicService {
     }
 
     private void sendRows(List<Row> rows) {
-        ProtectedValuesEncoder message = sender.beginMessage(new ProtectedValuesEncoder());
+        if (sentCount == 0) {
+            senderId = loop.getRandom().nextLong();
+        }
+        ProtectedValuesEncoder message = sender.beginMessage(new ProtectedValuesEncoder())
+                .senderId(senderId)
+                .sequence(++sentCount);
         ProtectedValuesEncoder.AccountsEncoder encoder = message.accountsCount(rows.size());
         rows.forEach(row -> encoder.next()
                 .accountId(row.accountId())

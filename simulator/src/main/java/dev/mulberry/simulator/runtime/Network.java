@@ -50,6 +50,14 @@ public final class Network {
         return addRule(selector, message -> transmitInOrder(message, delay.toNanos()));
     }
 
+    /** Delivers each selected message twice, and keeps their order. */
+    public Fault duplicateMessages(Predicate<Message> selector) {
+        return addRule(selector, message -> {
+            transmitInOrder(message, 0);
+            transmitInOrder(message, 0);
+        });
+    }
+
     /** Transmits the selected messages of each connection one after another, at {@code bytesPerSecond}. */
     public Fault limitBandwidth(Predicate<Message> selector, long bytesPerSecond) {
         Long2LongHashMap idleFromNanosByConnection = new Long2LongHashMap(0);

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.node.control.codec.ProtectedValuesDecoder;
+import dev.mulberry.node.runtime.MessageHeaders;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.runtime.ClusterSettings;
@@ -99,6 +101,23 @@ class QuoteProtectionScenarioTest extends Scenario {
 
         assertThat(buyInShard(traderAtB, 0, 1)).isZero();
         partition.heal();
+    }
+
+    @Test
+    void duplicatedMessagesBetweenNodesCountOnce() {
+        Fault duplication = simulation
+                .getNetwork()
+                .duplicateMessages(message -> message.getSchemaId() == ProtectedValuesDecoder.SCHEMA_ID
+                        && MessageHeaders.getTemplateId(message.bytes(), 0) == ProtectedValuesDecoder.TEMPLATE_ID);
+        assertThat(buyInShard(traderAtB, 0, 29)).isEqualTo(29);
+        runForMillis(500);
+        assertThat(countReports()).containsOnly(0);
+
+        assertThat(buyInShard(traderAtB, 1, 1)).isEqualTo(1);
+        runForMillis(500);
+
+        assertThat(countReports()).containsOnly(1);
+        duplication.heal();
     }
 
     private void postOffers() {
