@@ -115,6 +115,7 @@
 - [`accounts load` set limits on the account `operator`](commands/load-limits-initial-operator.md)
 - [Numbers, headers, prices and dates in their usual forms were refused](commands/ordinary-input-was-refused.md)
 - [`mulberry cancel` exited with 0 before the cancel was final](commands/pending-cancel-exit-code.md)
+- [After a restore, `firms list` showed the whole limit as remaining](commands/remaining-limit-after-restore.md)
 - [A repeated load saved secrets that did not work](commands/unusable-generated-secrets.md)
 - [Commands gave wrong advice about a partitioned site, and a saved file lost a limit](commands/wrong-advice-for-a-partitioned-site.md)
 

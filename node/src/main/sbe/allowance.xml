@@ -32,6 +32,7 @@
   <sbe:message name="UsageAnswer" id="3" description="From every shard. One that does not lead has no rows">
     <field name="queryId" id="1" type="int64"/>
     <field name="isLeader" id="2" type="uint8"/>
+    <field name="isReplacementDay" id="6" type="uint8" description="The site's predecessor may have had fills on that day"/>
     <group name="firms" id="3">
       <field name="used" id="4" type="int64"/>
       <field name="available" id="5" type="int64"/>

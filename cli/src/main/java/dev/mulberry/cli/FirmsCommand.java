@@ -5,6 +5,7 @@ import dev.mulberry.client.Session;
 import dev.mulberry.node.risk.FirmPage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -37,20 +38,26 @@ final class FirmsCommand {
                                 firm.maxDailyValue() != 0 && !firm.usageBySite().containsKey(site))) {
                     printNote("The use of site " + site + " is unknown, and missing from the column used: the site is"
                             + " unreachable or retired, or one of its shards has no leader.");
+                } else if (page.firms().stream()
+                        .map(firm -> firm.usageBySite().get(site))
+                        .anyMatch(usage -> usage != null && usage.replacementDay())) {
+                    printNote("Site " + site
+                            + " was replaced or restored, and has no share of today's limits. Its earlier fills are"
+                            + " missing from the column used. A firm can fill only the sum of the columns available.");
                 }
             }
             return ExitCode.OK;
         }
 
         private static Object[] formatFirm(FirmPage page, FirmPage.Row firm) {
-            boolean isComplete = firm.usageBySite().size() == page.siteNames().size();
+            OptionalLong remaining = firm.computeRemaining(page.siteNames().size());
             List<Object> cells = new ArrayList<>(List.of(
                     firm.name(),
                     firm.accountCount(),
                     page.date(),
                     firm.maxDailyValue(),
                     firm.usageBySite().isEmpty() ? "" : firm.sumUsed(),
-                    isComplete ? Math.max(0, firm.maxDailyValue() - firm.sumUsed()) : ""));
+                    remaining.isPresent() ? remaining.getAsLong() : ""));
             for (String site : page.siteNames()) {
                 FirmPage.SiteUsage usage = firm.usageBySite().get(site);
                 cells.addAll(usage == null ? List.of("", "") : List.of(usage.used(), usage.available()));

@@ -61,14 +61,19 @@ public final class LimitDays {
         return toDay(HybridTimestamp.computeNext(clock.getLastTimestamp(), wallNanos));
     }
 
+    /** Returns whether this site is a replacement, or restored, and its predecessor may have used allowance of {@code day}. */
+    public boolean isReplacementDay(int day) {
+        return membership.getIncarnation(localSite) > 0
+                && day <= toDay(membership.getJoinTimestamp(localSite) + HANDOVER_MARGIN_NANOS);
+    }
+
     /**
      * Returns the sites among which this one takes a limit to be divided on {@code day}. A replacement is left out until its
      * predecessor and the survivors can have used no part of that day's share.
      */
     int findSharingSites(int day) {
         int sites = (1 << siteCount) - 1;
-        if (membership.getIncarnation(localSite) > 0
-                && day <= toDay(membership.getJoinTimestamp(localSite) + HANDOVER_MARGIN_NANOS)) {
+        if (isReplacementDay(day)) {
             return sites & ~Sites.toSet(localSite);
         }
         if (membership.hasClosedPeer(localSite) && day > toDay(closureTimestamp + HANDOVER_MARGIN_NANOS)) {

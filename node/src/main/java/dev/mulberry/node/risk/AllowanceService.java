@@ -131,10 +131,13 @@ public final class AllowanceService implements ShardService {
 
     private void answerQuery(int source, UsageQueryDecoder query) {
         boolean isLeader = shard.isLeader();
+        boolean isReplacementDay =
+                isLeader && shard.getEngine().getAllowances().getDays().isReplacementDay(query.day());
         UsageAnswerEncoder answer = new UsageAnswerEncoder()
                 .wrapAndApplyHeader(buffer, 0, headerEncoder)
                 .queryId(query.queryId())
-                .isLeader((short) (isLeader ? 1 : 0));
+                .isLeader((short) (isLeader ? 1 : 0))
+                .isReplacementDay((short) (isReplacementDay ? 1 : 0));
         UsageAnswerEncoder.FirmsEncoder rows =
                 answer.firmsCount(isLeader ? query.endFirmId() - query.firstFirmId() : 0);
         for (int firmId = query.firstFirmId(); isLeader && firmId < query.endFirmId(); firmId++) {

@@ -3,6 +3,7 @@ package dev.mulberry.node.risk;
 import dev.mulberry.node.control.ControlJson;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.function.UnaryOperator;
 
@@ -14,8 +15,13 @@ import java.util.function.UnaryOperator;
  * @param firmCount the number of firms on all pages
  */
 public record FirmPage(String date, String timeZone, List<String> siteNames, int firmCount, List<Row> firms) {
-    /** One site's part. {@code available} is what it can still fill without another site. */
-    public record SiteUsage(long used, long available) {}
+    /**
+     * One site's part.
+     *
+     * @param available what it can still fill without another site
+     * @param replacementDay whether {@code used} may lack fills of this day from before the site was replaced or restored
+     */
+    public record SiteUsage(long used, long available, boolean replacementDay) {}
 
     /**
      * One firm.
@@ -26,6 +32,14 @@ public record FirmPage(String date, String timeZone, List<String> siteNames, int
     public record Row(String name, int accountCount, long maxDailyValue, SortedMap<String, SiteUsage> usageBySite) {
         public long sumUsed() {
             return usageBySite.values().stream().mapToLong(SiteUsage::used).sum();
+        }
+
+        /** Returns the limit less the day's fills, unless the fills of one of the {@code siteCount} sites are unknown. */
+        public OptionalLong computeRemaining(int siteCount) {
+            return usageBySite.size() == siteCount
+                            && usageBySite.values().stream().noneMatch(SiteUsage::replacementDay)
+                    ? OptionalLong.of(Math.max(0, maxDailyValue - sumUsed()))
+                    : OptionalLong.empty();
         }
     }
 

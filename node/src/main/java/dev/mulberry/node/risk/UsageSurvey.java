@@ -42,16 +42,20 @@ public final class UsageSurvey implements LoopService {
 
     /** The sums over {@code shardIds}, for each firm of a page. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    record NodeUsage(List<Integer> shardIds, long[] used, long[] available) {}
+    record NodeUsage(List<Integer> shardIds, long[] used, long[] available, boolean replacementDay) {}
 
     private static final class Query {
         final CompletableFuture<NodeUsage> result = new CompletableFuture<>();
-        final NodeUsage usage;
+        final List<Integer> shardIds = new ArrayList<>();
+        final long[] used;
+        final long[] available;
         final long deadlineNanos;
         int answerCount;
+        boolean isReplacementDay;
 
         Query(int firmCount, long deadlineNanos) {
-            usage = new NodeUsage(new ArrayList<>(), new long[firmCount], new long[firmCount]);
+            used = new long[firmCount];
+            available = new long[firmCount];
             this.deadlineNanos = deadlineNanos;
         }
     }
@@ -84,17 +88,18 @@ public final class UsageSurvey implements LoopService {
         UsageAnswerDecoder answer =
                 new UsageAnswerDecoder().wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder());
         Query query = queriesById.get(answer.queryId());
-        if (query == null || query.usage.shardIds().contains(Address.getIndex(source))) {
+        if (query == null || query.shardIds.contains(Address.getIndex(source))) {
             return;
         }
         query.answerCount++;
+        query.isReplacementDay |= answer.isReplacementDay() != 0;
         if (answer.isLeader() != 0) {
-            query.usage.shardIds().add(Address.getIndex(source));
+            query.shardIds.add(Address.getIndex(source));
         }
         int index = 0;
         for (UsageAnswerDecoder.FirmsDecoder row : answer.firms()) {
-            query.usage.used()[index] += row.used();
-            query.usage.available()[index++] += row.available();
+            query.used[index] += row.used();
+            query.available[index++] += row.available();
         }
     }
 
@@ -108,7 +113,8 @@ public final class UsageSurvey implements LoopService {
                 .values()
                 .removeIf(query ->
                         (query.answerCount >= node.getTopology().getShardCount() || nowNanos >= query.deadlineNanos)
-                                && query.result.complete(query.usage));
+                                && query.result.complete(new NodeUsage(
+                                        query.shardIds, query.used, query.available, query.isReplacementDay)));
         return queriesById.values().stream()
                 .mapToLong(query -> query.deadlineNanos)
                 .min()
@@ -204,7 +210,8 @@ public final class UsageSurvey implements LoopService {
                                     0,
                                     usages.stream()
                                             .mapToLong(usage -> usage.available()[index])
-                                            .sum()))));
+                                            .sum()),
+                            usages.stream().anyMatch(NodeUsage::replacementDay))));
         }
         return new FirmPage.Row(firm.name(), data.getFirms().countAccounts(firm), maxValue, usageBySite);
     }

@@ -109,10 +109,7 @@ final class RiskWorkload {
                         Long.toString(maxValue),
                         "percent")));
         rulesChecker = new RiskRulesChecker(
-                instrument,
-                price,
-                price + 1,
-                BigInteger.valueOf(maxValue).multiply(BigInteger.valueOf(100 * Prices.SCALE)));
+                instrument, price + 1, BigInteger.valueOf(maxValue).multiply(BigInteger.valueOf(100 * Prices.SCALE)));
     }
 
     private void scheduleLimitChange() {

@@ -207,6 +207,7 @@ class DailyLimitScenarioTest extends Scenario {
     void replacementDoesNotUseItsPredecessorsShareAgain() {
         assertThat(buy(traderC, 100)).isEqualTo(100);
         runForMillis(500);
+        assertThat(readFirm().computeRemaining(3)).hasValue(800);
         destroySite("c");
         runForMillis(3_000);
         runCommand("a", "site.retire", "c");
@@ -221,6 +222,10 @@ class DailyLimitScenarioTest extends Scenario {
         traderB.moveToSite("c", MovePolicy.REQUIRE_SEEN_HISTORY);
         runForMillis(500);
 
+        assertThat(readFirm().usageBySite().values())
+                .map(FirmPage.SiteUsage::replacementDay)
+                .containsExactly(false, false, true);
+        assertThat(readFirm().computeRemaining(3)).isEmpty();
         assertThat(awaitFilledQuantity(sendBuyWithLongWait(traderB, survivingValue + 1)))
                 .isZero();
         assertThat(awaitFilledQuantity(sendBuyWithLongWait(traderB, survivingValue)))

@@ -15,6 +15,7 @@ import dev.mulberry.simulator.check.TrackedRequest;
 import dev.mulberry.simulator.runtime.Links;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import java.math.BigInteger;
+import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -85,14 +86,32 @@ class RiskRulesScenarioTest extends Scenario {
     void checkerRejectsAPostingBeyondEitherRule() {
         long price = SimulatedClient.DEFAULT_PRICE;
         BigInteger product = BigInteger.valueOf(900 * price);
-        new RiskRulesChecker(getInstrument(), price, price, product).checkEvents(simulation.getCommittedLogs());
+        new RiskRulesChecker(getInstrument(), price, product).checkEvents(simulation.getCommittedLogs());
 
-        assertThatThrownBy(() -> new RiskRulesChecker(getInstrument(), price, price - 1, product)
+        assertThatThrownBy(() -> new RiskRulesChecker(getInstrument(), price - 1, product)
                         .checkEvents(simulation.getCommittedLogs()))
                 .hasMessageContaining("outside the band");
-        assertThatThrownBy(() -> new RiskRulesChecker(getInstrument(), price, price, product.subtract(BigInteger.ONE))
+        assertThatThrownBy(() -> new RiskRulesChecker(getInstrument(), price, product.subtract(BigInteger.ONE))
                         .checkEvents(simulation.getCommittedLogs()))
                 .hasMessageContaining("exceeds the maximum order value");
+    }
+
+    @Test
+    void checkerValuesAFilledSellAtItsOwnPrice() {
+        simulation.awaitOutcome(connectDealer("a").send(id -> Post.bid(id, getInstrument(), Prices.parse("99"), 10)));
+        long price = Prices.parse("95");
+        assertThat(awaitFilledQuantity(connectTrader("a")
+                        .send(id ->
+                                Order.sell(id, getInstrument(), price, 1_050).withQuotaWait(Duration.ZERO))))
+                .isPositive();
+        BigInteger product = BigInteger.valueOf(1_050 * price);
+        long maxPrice = SimulatedClient.DEFAULT_PRICE;
+        new RiskRulesChecker(getInstrument(), maxPrice, product).checkEvents(simulation.getCommittedLogs());
+
+        assertThatThrownBy(() -> new RiskRulesChecker(getInstrument(), maxPrice, product.subtract(BigInteger.ONE))
+                        .checkEvents(simulation.getCommittedLogs()))
+                .hasMessageContaining("exceeds the maximum order value")
+                .hasMessageContaining("FILL@");
     }
 
     private Reason sendBuy(SimulatedClient trader, String price, long quantity) {
