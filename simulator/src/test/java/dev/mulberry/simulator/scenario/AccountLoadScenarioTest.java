@@ -2,10 +2,14 @@ package dev.mulberry.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.mulberry.client.session.Queries;
 import dev.mulberry.simulator.runtime.SimulatedNode;
+import dev.mulberry.simulator.workload.SimulatedClient;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,5 +45,31 @@ class AccountLoadScenarioTest extends Scenario {
         simulation.runUntil("the command is answered", list::isDone);
 
         assertThat(list.exceptionNow()).hasMessageContaining("has not caught up");
+    }
+
+    @Test
+    void idleAccountsAddNoAllocationToTrading() {
+        startCluster();
+        SimulatedClient trader = connectTrader("a");
+        postOffer(connectDealer("a"), 9000);
+        fillOrders(trader, 10);
+        long baselineBytes = measureFillAllocation(trader);
+        for (int firstIndex = 0; firstIndex < 20_000; firstIndex += 4000) {
+            List<List<String>> rows = IntStream.range(firstIndex, firstIndex + 4000)
+                    .mapToObj(index -> List.of("idle-" + index, "trader", "the-secret-of-an-idle-account", "", ""))
+                    .toList();
+            simulation.awaitResult(
+                    simulation.getOperator("a").sendQuery(Queries.runOperatorCommand("accounts.load", rows)));
+        }
+        runForMillis(2000);
+
+        assertThat(measureFillAllocation(trader)).isLessThan(baselineBytes * 5 / 4);
+    }
+
+    private long measureFillAllocation(SimulatedClient trader) {
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        fillOrders(trader, 10);
+        return threads.getCurrentThreadAllocatedBytes() - startBytes;
     }
 }
