@@ -1,6 +1,6 @@
 # An overload with many cancels sustained itself after the load had ended
 
-**Partly fixed.** The overload now ended in both runs that provoked it, but only after about three minutes.
+**Partly fixed.** With 2,190 sessions the overload ends within 20 s. With 10,300 it still lasts for minutes.
 
 **Symptom.** Three sites of one node were offered 1,000,000 requests/s for 5 s, among them 550,000 cancels from 10,300 sessions:
 
@@ -36,11 +36,24 @@ only if that has closed, has had a rejection, or holds a mass cancel that needs 
 The listen queues held up to 4,077 connections, and a node worked through 200 to 400 handshakes a second, which all failed. It then computes each handshake after its client's timeout. Before the changes, that took as
 much CPU as the shard loop. With both changes a1 still failed 21,000 and 26,000 handshakes. This has no test.
 
-The design that should remove it follows. [Its first two parts are built](../../decisions/handshake-queue.md), in another form; this overload was not run again with them.
+The design that should remove it follows. [Its first two parts are built](../../decisions/handshake-queue.md), in another form.
 
 - The node accepts at once, queues the connections itself, serves the newest first, and closes those older than a few seconds before any cryptography.
 - The client's backoff after a logon timeout grows beyond its present 640 ms, with jitter, and a process limits its concurrent handshakes per node.
 - Overdue cancels get a queue of their own that no timer scans, which would also restore the exact timeout of orders.
+
+**With the handshake queue.** The command above ran again on four CPUs that other jobs also used, at a load average of 30 to 70, with the nodes confined to two. Each row is one run.
+The nodes and the generator got far less CPU time than in the first table, so the times do not compare with it, and do not show that the queue ends the overload sooner.
+
+| `--rate`, instruments, sessions | Result | Failed handshakes at a1 |
+|---|---|---|
+| 12,000, 3,000, 2,190 | Every request was answered 17 s after the load. 23,359 violations, all `LATE_CANCEL`, and equal digests | Not read |
+| 100,000, 60,000, 10,300 | Stopped after 5 minutes. After 4, a1 still received 15,000 requests/s | 1,934 |
+| 50,000, 10,000, 10,291 | Stopped after 4 minutes, with 280,000 events not imported at a1. Its threads and the generator's mostly waited for one CPU | 2,979 |
+| The same, with the generator on the other two CPUs | Stopped after 5 minutes. Each generator loop had got 20 s of CPU time, and the sessions were still reconnecting. a1 had imported everything | 3,330 |
+
+A further run had a build in which each poll of a shard listed all accounts. A profile of a1 found that, with 71% of the samples; `AccountLoadScenarioTest` now tests it.
+`bench` now reports a history that it cannot read as `UNREADABLE_HISTORY`.
 
 **Wrong guess.** We first blamed the relay alone, and then the history reads of repeated cancels. Node a1 repeated only 1,236 answers in the stuck run.
 
