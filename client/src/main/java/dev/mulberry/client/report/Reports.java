@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,10 @@ public final class Reports {
 
     /** The {@code throughTimestamp} with which a digest ends at the shard's frontier. */
     private static final long FRONTIER = 0;
+
+    private static final Comparator<HistoryPage.Event> HISTORY_ORDER = Comparator.comparingLong(
+                    HistoryPage.Event::timestamp)
+            .thenComparingInt(event -> event.eventId().origin());
 
     private final HistorySource source;
     private final int shardCount;
@@ -191,6 +196,8 @@ public final class Reports {
             }
             events.addAll(page.events());
             if (page.endReached()) {
+                // An event that the site imported between two pages can precede events of the first.
+                events.sort(HISTORY_ORDER);
                 result.complete(events);
             } else {
                 readPages(queryFactory, page.nextCursor(), events, result);
