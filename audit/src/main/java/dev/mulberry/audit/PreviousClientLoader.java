@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Loads this program with the client library and the protocol of another release. The class path stays as it is, so the
+ * Loads this program with the client library, protocol and transport of another release. The class path stays as it is, so the
  * nodes and commands that the program starts are still of this release.
  */
 final class PreviousClientLoader extends URLClassLoader {
@@ -28,13 +28,14 @@ final class PreviousClientLoader extends URLClassLoader {
     private static URL[] listJars(Path libraryDirectory) throws IOException {
         List<URL> jars = new ArrayList<>();
         try (DirectoryStream<Path> files =
-                Files.newDirectoryStream(libraryDirectory, "mulberry-{client,protocol}-*.jar")) {
+                Files.newDirectoryStream(libraryDirectory, "mulberry-{client,protocol,transport}-*.jar")) {
             for (Path file : files) {
                 jars.add(file.toUri().toURL());
             }
         }
-        if (jars.size() != 2) {
-            throw new IOException(libraryDirectory + " must have one client jar and one protocol jar, but has " + jars);
+        if (jars.size() != 3) {
+            throw new IOException(
+                    libraryDirectory + " must have one client, one protocol and one transport jar, but has " + jars);
         }
         for (String entry : JavaCommand.getCurrentClassPath().split(File.pathSeparator, -1)) {
             jars.add(Path.of(entry).toUri().toURL());

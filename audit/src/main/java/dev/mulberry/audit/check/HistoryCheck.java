@@ -6,7 +6,9 @@ import dev.mulberry.audit.record.Observation.Received;
 import dev.mulberry.audit.record.ShardRecord;
 import dev.mulberry.audit.record.ShardRecord.HistoryRead;
 import dev.mulberry.audit.record.ShardRecord.SessionLog;
+import dev.mulberry.client.model.Amend;
 import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
@@ -48,7 +50,7 @@ final class HistoryCheck {
         checkEventOrder();
         shard.cutOffs().forEach(this::checkCutOff);
         shard.historyReads().forEach(this::checkRead);
-        shard.sessions().forEach(this::checkReports);
+        shard.sessions().forEach(session -> checkReports(session, tracesById));
         tracesById.values().forEach(this::checkClocks);
     }
 
@@ -97,7 +99,7 @@ final class HistoryCheck {
         }
     }
 
-    private void checkReports(SessionLog session) {
+    private void checkReports(SessionLog session, Map<Long, RequestTrace> tracesById) {
         long fillCount = 0;
         for (Observation observation : session.observations()) {
             if (observation instanceof Received received
@@ -107,7 +109,7 @@ final class HistoryCheck {
                 HistoryEvent event = eventsById.get(report.eventId());
                 findings.verifyRule(
                         Rule.REPORT_SURVIVES,
-                        event != null && matchesEvent(report, event),
+                        event != null && matchesEvent(report, event) && matchesTerms(report, event, tracesById),
                         () -> report + " is " + event + " in the final history");
                 fillCount += report.isFill() && !received.repeated() ? 1 : 0;
             }
@@ -133,12 +135,30 @@ final class HistoryCheck {
         boolean maker = report.maker();
         return report.timestamp() == event.timestamp()
                 && report.isFill() == event.isFill()
-                && report.price() == event.price()
-                && report.quantity() == event.quantity()
                 && report.accountId() == (maker ? event.postingAccountId() : event.accountId())
                 && report.requestId() == (maker ? event.postingRequestId() : event.requestId())
                 && report.counterpartyAccountId() == (maker ? event.accountId() : event.postingAccountId())
                 && report.counterpartyRequestId() == (maker ? event.requestId() : event.postingRequestId());
+    }
+
+    /** A REJECTED report has no price or quantity. Its event has either none, or those of the posting or amend that was sent. */
+    private static boolean matchesTerms(Report report, HistoryEvent event, Map<Long, RequestTrace> tracesById) {
+        if (!event.type().equals("REJECTED")) {
+            return hasTerms(event, report.price(), report.quantity());
+        }
+        return report.price() == 0
+                && report.quantity() == 0
+                && (hasTerms(event, 0, 0)
+                        || switch (RequestTrace.getTrace(tracesById, event.requestId())
+                                .getRequest()) {
+                            case Post post -> hasTerms(event, post.price(), post.quantity());
+                            case Amend amend -> hasTerms(event, amend.price(), amend.quantity());
+                            default -> false;
+                        });
+    }
+
+    private static boolean hasTerms(HistoryEvent event, long price, long quantity) {
+        return event.price() == price && event.quantity() == quantity;
     }
 
     private void checkClocks(RequestTrace trace) {

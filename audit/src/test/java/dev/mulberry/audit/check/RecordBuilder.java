@@ -331,7 +331,7 @@ final class RecordBuilder {
                 requestId,
                 targetId,
                 Side.SELL,
-                postedPrice,
+                type == ReportType.REJECTED ? 0 : postedPrice,
                 quantity,
                 filledQuantity,
                 Protocol.UNKNOWN_QUANTITY,
