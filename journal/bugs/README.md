@@ -312,10 +312,12 @@
 - [A replacement site closed the venue as it joined](sites/replacement-closes-venue.md)
 - [A replacement inherited its predecessor's drained and removed nodes](sites/replacement-inherits-node-states.md)
 - [A replacement's nodes reported ready during its join](sites/replacement-is-ready-during-its-join.md)
+- [A replacement site gave up archived history that the survivors had](sites/replacement-skipped-hung-archive.md)
 - [A replacement traded before it had imported the history](sites/replacement-trades-before-its-import.md)
 - [A site that restarted while one link was cut took only cancels](sites/restart-during-link-cut.md)
 - [A restore overwrote an increment whose manifest had not been copied yet](sites/restore-overwrites-uncopied-increment.md)
 - [A retirement was decided although a survivor's disks were full](sites/retirement-beside-a-full-survivor.md)
+- [The site with the last complete history could be retired](sites/retirement-of-the-last-history.md)
 - [A retirement ran forwarded amends in reverse](sites/retirement-reorders-forwarded-amends.md)
 - [A retirement resumed the lost site's suspended postings](sites/retirement-resumes-suspended-postings.md)
 - [A site whose disks are restored in turn stays rolled back](sites/rolling-restore-stays-rolled-back.md)

@@ -9,6 +9,7 @@ import dev.mulberry.node.shipping.SiteLinkStatus.Condition;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -44,8 +45,11 @@ final class SiteCommand {
         }
 
         /** Commits the order, and returns the incarnation that it names. */
-        final int sendOrder(Session session, String command) {
-            String result = session.runOperatorCommand(command, NodeId.formatSiteName(getTarget()))
+        final int sendOrder(Session session, String command, String... options) {
+            String result = session.runOperatorCommand(
+                            command,
+                            Stream.concat(Stream.of(NodeId.formatSiteName(getTarget())), Stream.of(options))
+                                    .toArray(String[]::new))
                     .join();
             printNote("Ordered: "
                     + ControlJson.decodeValue(result, ChangeResult.class).summary());
@@ -85,6 +89,11 @@ final class SiteCommand {
         @Option(names = "--force", description = "Retire the site although it is healthy.")
         private boolean force;
 
+        @Option(
+                names = "--accept-history-loss",
+                description = "Retire the site although neither other site has the whole history.")
+        private boolean acceptsHistoryLoss;
+
         /** Both survivors have accepted the order, so an exit code of 1 would wrongly say that the site is not retired. */
         @Override
         void onTimeout(String progress) {
@@ -98,7 +107,7 @@ final class SiteCommand {
                 throw new IllegalStateException("site " + NodeId.formatSiteName(getTarget())
                         + " is healthy, and retiring cannot be undone. Stop its nodes first, or give --force");
             }
-            int incarnation = sendOrder(session, "site.retire");
+            int incarnation = sendOrder(session, "site.retire", acceptsHistoryLoss ? "accept-history-loss" : "");
             printTable(waitForShards(session, link -> link.cutoffIndexes().size() > incarnation)
                     .tabulateCutoffs(getTarget()));
             printNote("Events after these indexes are lost. The site's share is in doubt and will not be sold again.");

@@ -56,6 +56,7 @@ class SiteLinkReportTest {
                 0,
                 List.of(cutoffIndexes),
                 false,
+                false,
                 false);
     }
 }

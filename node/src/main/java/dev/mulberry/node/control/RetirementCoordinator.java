@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RetirementCoordinator implements PeriodicService {
     private static final String CONSENT_COMMAND = "site.consent";
+    private static final String ACCEPT_HISTORY_LOSS = "accept-history-loss";
 
     /** Outlasts an election. With the other timeouts, a command ends before its forward to the leader does. */
     private static final Duration SURVEY_TIMEOUT = Duration.ofSeconds(4);
@@ -121,6 +122,7 @@ final class RetirementCoordinator implements PeriodicService {
 
     private CompletableFuture<ChangeResult> retireSite(Invocation invocation, List<Arguments> rows) {
         int target = VenueCommands.parseOtherSite(rows.getFirst(), node);
+        boolean acceptsHistoryLoss = parseHistoryLossOption(rows.getFirst());
         if (attempt != null && !attempt.result().isDone()) {
             if (attempt.proposal().target() != target) {
                 throw new CommandException(
@@ -139,10 +141,18 @@ final class RetirementCoordinator implements PeriodicService {
         attempt = new Attempt(
                 proposal,
                 writer.commitEdit(false, changes -> writeProposal(invocation, proposal, changes))
-                        .thenCompose(_ -> obtainConsent(proposal, surveyExpiryNanos))
+                        .thenCompose(_ -> obtainConsent(proposal, acceptsHistoryLoss, surveyExpiryNanos))
                         .thenCompose(obstacle -> commitOutcome(invocation, proposal, obstacle))
                         .thenCompose(result -> awaitDecision(proposal, result)));
         return attempt.result();
+    }
+
+    private static boolean parseHistoryLossOption(Arguments arguments) {
+        String option = arguments.getText(1);
+        if (!option.isEmpty() && !option.equals(ACCEPT_HISTORY_LOSS)) {
+            throw new CommandException("the second argument must be empty or " + ACCEPT_HISTORY_LOSS + ": " + option);
+        }
+        return !option.isEmpty();
     }
 
     private CompletableFuture<ChangeResult> joinSite(Invocation invocation, List<Arguments> rows) {
@@ -182,19 +192,21 @@ final class RetirementCoordinator implements PeriodicService {
     }
 
     /** Returns a future for the reason why the consent is missing, if it is known. The future does not fail. */
-    private CompletableFuture<Optional<String>> obtainConsent(RetirementProposal proposal, long surveyExpiryNanos) {
+    private CompletableFuture<Optional<String>> obtainConsent(
+            RetirementProposal proposal, boolean acceptsHistoryLoss, long surveyExpiryNanos) {
         if (!proposal.isOpen(state)) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
         return surveySurvivors(proposal.target()).thenCompose(survey -> {
-            Optional<String> obstacle = findObstacle(survey, proposal);
+            Optional<String> obstacle = findObstacle(survey, proposal)
+                    .or(() -> acceptsHistoryLoss ? Optional.empty() : survey.findHistoryLoss(proposal.target()));
             if (obstacle.isEmpty()) {
                 return requestConsent(proposal);
             }
             return loop.getTimeSource().getMonotonicNanos() >= surveyExpiryNanos
                     ? CompletableFuture.completedFuture(obstacle)
                     : waitUntil(() -> false, SURVEY_INTERVAL)
-                            .thenCompose(_ -> obtainConsent(proposal, surveyExpiryNanos));
+                            .thenCompose(_ -> obtainConsent(proposal, acceptsHistoryLoss, surveyExpiryNanos));
         });
     }
 

@@ -17,6 +17,22 @@ record SiteLinkSurvey(int shardCount, List<NodeStatus> nodes) {
         return findVoteObstacle(first, second).or(() -> findVoteObstacle(second, first));
     }
 
+    /** Returns the reason why retiring {@code target} may give up history, if neither other site has all of a shard's. */
+    Optional<String> findHistoryLoss(int target) {
+        long completeShardCount = nodes.stream()
+                .flatMap(SiteLinkSurvey::streamLinks)
+                .filter(link -> link.localSite() != target && !link.historyIncomplete())
+                .map(SiteLinkStatus::shardId)
+                .distinct()
+                .count();
+        return completeShardCount == shardCount
+                ? Optional.empty()
+                : Optional.of("neither has the whole history of " + (shardCount - completeShardCount) + " of "
+                        + shardCount + " shards, so site " + NodeId.formatSiteName(target)
+                        + " may have the only copy. Keep it running until one of them has fetched the events that"
+                        + " `mulberry status` names or, if it is lost for good, give --accept-history-loss");
+    }
+
     boolean areLogsClosed(int site, int incarnation) {
         return SiteLinkStatus.areLogsClosed(
                 nodes.stream().flatMap(SiteLinkSurvey::streamLinks).toList(), shardCount, site, incarnation);

@@ -31,6 +31,10 @@ final class HistoryFetcher {
     private final Map<PeerLog, Integer> startRequestCounts = new HashMap<>();
     private final Map<PeerLog, IndexAndHash> firstStoredPositions = new HashMap<>();
     private final Map<Integer, Integer> archiveRequestCountsByOrigin = new HashMap<>();
+
+    /** The peers whose archives were asked for the start of a gap, and whether each has said that it lacks the events. */
+    private final Map<PeerLog, Boolean> archiveRefusals = new HashMap<>();
+
     private long timeoutCount;
     private int rangeCount;
     private int unansweredRemoteCount;
@@ -50,8 +54,7 @@ final class HistoryFetcher {
     void sendRequest(List<HistoryRequest> requests, long nowNanos) {
         requestDeadlineNanos = nowNanos + StateTransfers.RETRY_NANOS;
         List<Integer> remoteIds = replica.getCrossSiteTransfers().getSourceIds();
-        List<Integer> peerIds =
-                Stream.concat(replica.getPeerIds().stream(), remoteIds.stream()).toList();
+        List<Integer> peerIds = listSourceIds();
         if (peerIds.isEmpty() || requests.isEmpty()) {
             return;
         }
@@ -77,7 +80,8 @@ final class HistoryFetcher {
     }
 
     /** Turns to the next peer without waiting for the timeout. */
-    void onRefusal() {
+    void onRefusal(int peerId, int origin) {
+        archiveRefusals.replace(new PeerLog(peerId, origin), true);
         unansweredRemoteCount = 0;
         requestDeadlineNanos = 0;
     }
@@ -88,10 +92,22 @@ final class HistoryFetcher {
         requestDeadlineNanos = 0;
     }
 
-    /** Asks a peer's archive for the start of a gap, or returns false once too many such requests have had no answer. */
-    boolean tryRequestFromArchive(int peerId, ArchiveRequest request) {
+    /**
+     * Asks a peer's archive for the start of a gap, or returns false once too many such requests have brought no events.
+     *
+     * @param requiresRefusals whether to go on while an archive that was asked has not answered, because the site has no other copy
+     */
+    boolean tryRequestFromArchive(int peerId, ArchiveRequest request, boolean requiresRefusals) {
+        archiveRefusals.putIfAbsent(new PeerLog(peerId, request.origin()), false);
+        boolean awaitsAnswer = requiresRefusals
+                && listSourceIds().stream()
+                        .anyMatch(sourceId ->
+                                !archiveRefusals.getOrDefault(new PeerLog(sourceId, request.origin()), true));
+        int peerCount = Math.max(
+                replica.getPeerIds().size(),
+                replica.getCrossSiteTransfers().getSourceIds().size());
         int requestCount = archiveRequestCountsByOrigin.merge(request.origin(), 1, Integer::sum);
-        if (requestCount > ARCHIVE_REQUESTS_PER_PEER * replica.getPeerIds().size()) {
+        if (!awaitsAnswer && requestCount > ARCHIVE_REQUESTS_PER_PEER * peerCount) {
             return false;
         }
         replica.sendTransferMessage(peerId, request);
@@ -100,6 +116,7 @@ final class HistoryFetcher {
 
     void resetArchiveRequestCount(int origin) {
         archiveRequestCountsByOrigin.remove(origin);
+        archiveRefusals.keySet().removeIf(peerLog -> peerLog.origin() == origin);
     }
 
     void onMissing(int peerId, HistoryMissing missing) {
@@ -131,6 +148,11 @@ final class HistoryFetcher {
         Stream<IndexAndHash> peerPositions = replica.getPeerIds().stream()
                 .flatMap(peerId -> Stream.ofNullable(firstStoredPositions.get(new PeerLog(peerId, origin))));
         return Stream.concat(Stream.of(ownPosition), peerPositions).min(Comparator.comparingLong(IndexAndHash::index));
+    }
+
+    private List<Integer> listSourceIds() {
+        return Stream.concat(replica.getPeerIds().stream(), replica.getCrossSiteTransfers().getSourceIds().stream())
+                .toList();
     }
 
     private List<Integer> listPeersWithoutAnswer(int origin) {

@@ -1,5 +1,6 @@
 package dev.mulberry.node.replica;
 
+import dev.mulberry.node.replica.TransferMessage.ArchiveMissing;
 import dev.mulberry.node.replica.TransferMessage.ArchiveRequest;
 import dev.mulberry.node.replica.TransferMessage.HistoryData;
 import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
@@ -259,8 +260,8 @@ final class ReplicaHistory {
         }
     }
 
-    void onArchiveMissing() {
-        fetcher.onRefusal();
+    void onArchiveMissing(int senderId, ArchiveMissing missing) {
+        fetcher.onRefusal(senderId, missing.origin());
     }
 
     void onMissing(int senderId, HistoryMissing missing) {
@@ -415,7 +416,10 @@ final class ReplicaHistory {
                     fetcher.onProgress();
                     return;
                 }
-                if (fetcher.tryRequestFromArchive(peerId, new ArchiveRequest(origin, gap.getFirstIndex()))) {
+                if (fetcher.tryRequestFromArchive(
+                        peerId,
+                        new ArchiveRequest(origin, gap.getFirstIndex()),
+                        gap.cause() == HistoryGap.Cause.INHERITED)) {
                     return;
                 }
                 warnOfSkippedEvents(

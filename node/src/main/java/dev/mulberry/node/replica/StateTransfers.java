@@ -75,7 +75,7 @@ final class StateTransfers {
             case SnapshotRequest request -> server.onSnapshotRequest(senderId, request);
             case HistoryRequest request -> server.onHistoryRequest(senderId, request);
             case ArchiveRequest request -> server.onArchiveRequest(senderId, request);
-            case ArchiveMissing _ -> history.onArchiveMissing();
+            case ArchiveMissing missing -> history.onArchiveMissing(senderId, missing);
             case HistoryData data -> history.onData(data);
             case HistoryExpired expired -> history.onExpired(senderId, expired);
             case HistoryMissing missing -> history.onMissing(senderId, missing);

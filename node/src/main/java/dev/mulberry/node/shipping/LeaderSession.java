@@ -375,7 +375,8 @@ final class LeaderSession {
                 engine.isReachable(site) ? 0 : engine.getTotalShare(site) + engine.getTotalReserve(site),
                 List.copyOf(cutoffIndexes),
                 isImportBlocked(),
-                peer.exporter.isDeliveryDelayed());
+                peer.exporter.isDeliveryDelayed(),
+                shard.getHistory().hasGaps());
     }
 
     /** Another site takes a heartbeat that is not silent as proof that the log holds every accepted cancel. */

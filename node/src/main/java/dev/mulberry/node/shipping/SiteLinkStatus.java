@@ -13,6 +13,7 @@ import java.util.List;
  * @param cutoffIndexes by incarnation, the last index of each closed log of {@code site}
  * @param importBlocked whether full or hung disks of the local site keep the shard from importing
  * @param deliveryDelayed whether events that were sent to {@code site} queue on the link
+ * @param historyIncomplete whether the leader lacks events that it should retain
  */
 public record SiteLinkStatus(
         int shardId,
@@ -27,7 +28,8 @@ public record SiteLinkStatus(
         long strandedQuantity,
         List<Long> cutoffIndexes,
         boolean importBlocked,
-        boolean deliveryDelayed) {
+        boolean deliveryDelayed,
+        boolean historyIncomplete) {
 
     /** Returns whether, in every shard, a surviving site holds the log of that incarnation of {@code site} up to its cut-off. */
     public static boolean areLogsClosed(List<SiteLinkStatus> links, int shardCount, int site, int incarnation) {

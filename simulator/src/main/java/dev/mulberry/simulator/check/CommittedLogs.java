@@ -139,12 +139,17 @@ public final class CommittedLogs {
                     position,
                     origin);
         }
-        return getEvents().stream()
+        List<CommittedEvent> events = getEvents().stream()
                 .filter(event -> event.id().shard() == shard
                         && isImported(event.id())
                         && event.getIndex()
                                 <= positions.get(event.id().origin()).index())
                 .toList();
+        // The site is a survivor at the next replacement.
+        events.stream()
+                .filter(event -> event.id().origin() != site)
+                .forEach(event -> importingSitesById.merge(event.id(), 1 << site, (first, second) -> first | second));
+        return events;
     }
 
     void addEvent(int site, CommittedEvent event) {

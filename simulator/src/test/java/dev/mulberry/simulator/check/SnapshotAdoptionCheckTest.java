@@ -25,5 +25,6 @@ class SnapshotAdoptionCheckTest {
 
         assertThat(logs.recordApplication(1, 0, 0, 1, 7)).isEqualTo(event);
         assertThat(logs.recordSnapshotAdoption(2, 0, positions)).containsExactly(event);
+        assertThat(logs.recordSnapshotAdoption(1, 0, positions)).containsExactly(event);
     }
 }
