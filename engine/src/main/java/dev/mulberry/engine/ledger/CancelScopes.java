@@ -49,6 +49,11 @@ public final class CancelScopes extends RequestRows {
         return rules5Scopes;
     }
 
+    /** Returns whether a mass cancel of rules version 5 or earlier may cover any posting. */
+    public boolean hasRules5MassCancels() {
+        return rules5Scopes.mayCoverTimestamp(1);
+    }
+
     public int findScope(int accountId, int instrumentId) {
         return findFirst(accountId, 0, instrumentId);
     }

@@ -1,6 +1,5 @@
 package dev.mulberry.node.replica;
 
-import dev.mulberry.node.reference.RestrictionVersion;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.storage.snapshot.SnapshotStore;
 import java.util.List;
@@ -10,10 +9,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader of a shard at a replacement site fetches from the other sites' leaders: one snapshot, and the history before it. */
-public final class CrossSiteTransfers {
-    /** Another site's state, with the versions of its node's reference data at some time after the snapshot. */
-    public record DonorState<T>(T state, long referenceVersion, RestrictionVersion restrictions) {}
-
+public final class CrossSiteTransfers implements CrossSiteDownloads {
     static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Replica replica;
@@ -31,19 +27,16 @@ public final class CrossSiteTransfers {
         this.snapshotFile = snapshotFile;
     }
 
-    /** Sets the nodes of other sites that may be asked for history. None may belong to a retired site, whose log can differ. */
+    @Override
     public void setSourceIds(List<Integer> nodeIds) {
         sourceIds = nodeIds;
     }
 
-    /**
-     * Starts to download the snapshot of {@code nodeId}, or returns false if the loop has too many transfers. {@code callback} gets
-     * nothing if the file is damaged.
-     *
-     * @param stateReader runs on a background thread
-     */
+    @Override
     public <T> boolean tryStartDownload(
-            int nodeId, SnapshotStore.ContentReader<T> stateReader, Consumer<Optional<DonorState<T>>> callback) {
+            int nodeId,
+            SnapshotStore.ContentReader<Optional<T>> stateReader,
+            Consumer<Optional<DonorState<Optional<T>>>> callback) {
         if (replica.isFetchingSnapshot() || !host.hasTransferCapacity()) {
             return false;
         }
@@ -63,7 +56,7 @@ public final class CrossSiteTransfers {
         return true;
     }
 
-    /** Cancels the download or, once its result is no longer needed, lets the loop start another. */
+    @Override
     public void endDownload() {
         download = null;
         downloadCount++;

@@ -1,7 +1,7 @@
 package dev.mulberry.node.shard;
 
 import dev.mulberry.engine.ShardEngine;
-import dev.mulberry.node.replica.CrossSiteTransfers;
+import dev.mulberry.node.replica.CrossSiteDownloads;
 import dev.mulberry.node.runtime.BackgroundScheduler;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeContext;
@@ -36,7 +36,7 @@ public interface Shard {
     /** Returns the events up to the engine's position. A state transfer replaces it, so do not keep the reference. */
     ShardHistory getHistory();
 
-    CrossSiteTransfers getCrossSiteTransfers();
+    CrossSiteDownloads getCrossSiteTransfers();
 
     /** Returns the Raft group, for its term, leader and configuration and for changes of leader or members. */
     RaftGroup getRaftGroup();

@@ -5,8 +5,8 @@ import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.SiteSnapshot;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.node.reference.ReferenceData;
-import dev.mulberry.node.replica.CrossSiteTransfers;
-import dev.mulberry.node.replica.CrossSiteTransfers.DonorState;
+import dev.mulberry.node.replica.CrossSiteDownloads;
+import dev.mulberry.node.replica.CrossSiteDownloads.DonorState;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shard.Shard;
@@ -43,7 +43,7 @@ final class SnapshotJoin {
     private final NodeContext node;
     private final SiteLinkPair links;
     private final SiteMembership membership;
-    private final CrossSiteTransfers transfers;
+    private final CrossSiteDownloads transfers;
     private final ExpandableArrayBuffer command = new ExpandableArrayBuffer();
 
     /** The link and the leader from which the current attempt takes its snapshot. */

@@ -3,16 +3,21 @@ package dev.mulberry.node.shard;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.settings.EngineSettings;
-import dev.mulberry.node.replica.CrossSiteTransfers;
+import dev.mulberry.node.reference.RestrictionVersion;
+import dev.mulberry.node.replica.CrossSiteDownloads;
 import dev.mulberry.storage.ManualExecutor;
 import dev.mulberry.storage.file.MemoryFileSystem;
 import dev.mulberry.storage.history.HistoryArchive;
 import dev.mulberry.storage.history.HistorySettings;
 import dev.mulberry.storage.history.IndexAndHash;
 import dev.mulberry.storage.history.ShardHistory;
+import dev.mulberry.storage.snapshot.SnapshotStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 
 /** The base of fakes that host a shard service: a leader with a real three-site engine and a history in memory. */
@@ -72,7 +77,27 @@ public abstract class InMemoryLeader implements Shard, EngineListener {
     }
 
     @Override
-    public CrossSiteTransfers getCrossSiteTransfers() {
-        throw new UnsupportedOperationException();
+    public CrossSiteDownloads getCrossSiteTransfers() {
+        return new UnadoptableDownloads();
+    }
+
+    /** No donor's state can be adopted, so a replacement site imports the history from its first event. */
+    private final class UnadoptableDownloads implements CrossSiteDownloads {
+        @Override
+        public void setSourceIds(List<Integer> nodeIds) {}
+
+        @Override
+        public <T> boolean tryStartDownload(
+                int nodeId,
+                SnapshotStore.ContentReader<Optional<T>> stateReader,
+                Consumer<Optional<DonorState<Optional<T>>>> callback) {
+            RestrictionVersion restrictions =
+                    getNodeContext().getReferenceData().getRestrictionVersion();
+            callback.accept(Optional.of(new DonorState<>(Optional.empty(), 0, restrictions)));
+            return true;
+        }
+
+        @Override
+        public void endDownload() {}
     }
 }
