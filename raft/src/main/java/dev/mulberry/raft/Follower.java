@@ -92,6 +92,10 @@ final class Follower implements Role {
         survey = null;
         candidateSuspected = false;
         timer.onContact();
+        if (state.liveness.hasCrashed(senderId)) {
+            // The last message of a process can follow the reset of its connection, and must not postpone the election.
+            timer.scheduleElection(senderId, leaderNonce);
+        }
         if (append.flags().noRollback() && append.followerRecoveryEpoch() == state.fence.getRecoveryEpoch()) {
             state.recovery.setRollbackPossible(false);
         }

@@ -50,6 +50,22 @@ class ElectionTest {
     }
 
     @Test
+    void messageOfTheLeaderThatFollowsItsResetDoesNotPostponeTheElection() {
+        List<TestCluster.Message> lateMessages =
+                cluster.holdMessages(message -> message.senderId() == 1 && message.receiverId() == 2);
+        cluster.commitCommand();
+        assertThat(lateMessages).isNotEmpty();
+        cluster.healNetwork();
+        cluster.getNode(1).cutPower();
+        for (TestNode follower : List.of(cluster.getNode(2), cluster.getNode(3))) {
+            follower.schedule(0, () -> follower.group.onPeerDisconnected(1, cluster.nowNanos));
+        }
+        lateMessages.forEach(cluster::deliver);
+
+        assertThat(cluster.measureMillis(() -> cluster.awaitLeaderOtherThan(1))).isLessThan(20);
+    }
+
+    @Test
     void followerThatWasCutOffOrLostAConnectionDoesNotDisruptTheLeader() {
         long term = cluster.awaitLeader().group.getTerm();
         cluster.dropMessages(message -> message.involves(1) && message.involves(3));
