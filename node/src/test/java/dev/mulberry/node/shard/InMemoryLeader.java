@@ -68,7 +68,7 @@ public abstract class InMemoryLeader implements Shard, EngineListener {
 
     @Override
     public final void raiseConfirmedIndex(long index) {
-        confirmedIndex = index;
+        confirmedIndex = Math.max(confirmedIndex, index);
     }
 
     @Override
