@@ -207,7 +207,7 @@ final class SiteSnapshots {
     private boolean hasStateOfEarlierRules() {
         return !state.requests().getRemoteIds().isComplete()
                 || state.controls().getCloseCount() > 0
-                || state.withdrawals().getScopes().getRules5Scopes().mayCoverTimestamp(1);
+                || state.withdrawals().getScopes().hasRules5MassCancels();
     }
 
     /** Copies the orders to retire or admit {@code site}, which the donor may have lacked. */
