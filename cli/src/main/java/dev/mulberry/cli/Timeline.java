@@ -115,6 +115,7 @@ final class Timeline {
         String requester = fields.path("request_id").asLong() == 0
                 ? "the venue or an operator"
                 : "request " + fields.path("request_id");
+        String target = "request " + fields.path("target_request_id");
         return switch (event.type()) {
             case "FILL" ->
                 "%s %s at %s, the price of posting %s of %s; %s left. %s"
@@ -131,7 +132,7 @@ final class Timeline {
             case "ORDER_RESTING" -> remainder + " rests at " + site + "." + describeBestPrice(fields, site);
             case "ORDER_EXPIRED" ->
                 remainder + " expired: " + describeReason(fields) + "." + describeBestPrice(fields, site);
-            case "ORDER_CANCELLED" -> remainder + " was cancelled by " + requester + ".";
+            case "ORDER_CANCELLED" -> remainder + " of " + target + " was cancelled by " + requester + ".";
             case "POSTED" -> describeTerms(fields, formatPrice(fields, "price"), "quantity");
             case "REJECTED", "REDUCTION_REJECTED" ->
                 "%s rejected %s: %s.%s"
@@ -139,22 +140,56 @@ final class Timeline {
                                 capitalize(site),
                                 requester,
                                 describeReason(fields),
-                                fields.has("side") && fields.has("price")
-                                        ? " " + describeTerms(fields, formatPrice(fields, "price"), "quantity")
-                                        : "");
+                                describeRejectedTerms(fields, target));
             case "REPRICED", "AMENDED" ->
                 "%s set the price to %s and the total to %s."
                         .formatted(capitalize(requester), formatPrice(fields, "price"), fields.path("quantity"));
             case "AMEND_REQUESTED", "REDUCTION_STARTED" -> "The amend of " + requester + " waits for other sites.";
-            case "CANCEL_PENDING" -> capitalize(site) + " accepted a cancel by " + requester + ".";
-            case "CANCELLED" -> "The cancel by " + requester + " is final at all sites.";
+            case "CANCEL_PENDING" -> capitalize(site) + " accepted a cancel of " + target + " by " + requester + ".";
+            case "TARGET_CHECKED" -> capitalize(site) + " searched for " + target + ": " + describeReason(fields) + ".";
+            case "TOMBSTONE_REMOVED" -> capitalize(site) + " ended its search for " + target + ".";
+            case "CANCELLED" ->
+                "The cancel of " + target + " by " + requester + " " + describeCancelOutcome(fields) + ".";
+            case "MASS_CANCEL_APPLIED", "MASS_CANCELLED", "MASS_CANCEL_ACCEPTED" ->
+                capitalize(site) + " applied the mass cancel.";
+            case "PRIORITY_INHERITED" -> "It took the time priority of the posting that it replaced.";
             case "OPERATOR_CANCEL" -> "The operator '" + getName(fields, "sender_id") + "' cancelled it.";
             case "SUSPENDED" -> capitalize(site) + " stopped filling it, because its home was silent.";
             case "RESUMED" -> capitalize(site) + " fills it again.";
             case "POSTING_CLOSED" -> "Nothing is left of it; " + fields.path("filled_quantity") + " was filled.";
             case "IN_DOUBT" -> "Lost sites held " + fields.path("quantity") + " of it, which is never sold.";
+            case "INCREASE_IN_DOUBT" ->
+                "A lost site may have sold the increase of " + fields.path("quantity") + ", which is never sold again.";
             default -> fields.toString();
         };
+    }
+
+    private static String describeCancelOutcome(JsonNode cancelled) {
+        return switch (cancelled.path("reason").asText()) {
+            case "NONE" -> "is final at all sites";
+            case "TARGET_CLOSED" -> "cancelled nothing: the target had already ended (TARGET_CLOSED)";
+            case "UNKNOWN_TARGET" -> "cancelled nothing: no site knew the target (UNKNOWN_TARGET)";
+            default -> "is final, but the sites cannot tell whether the target ran (" + describeReason(cancelled) + ")";
+        };
+    }
+
+    /** An amend has no side. An order's terms have a step of their own. */
+    private static String describeRejectedTerms(JsonNode rejected, String target) {
+        if (!rejected.has("price")) {
+            return "";
+        }
+        if (rejected.has("side")) {
+            return " " + describeTerms(rejected, formatPrice(rejected, "price"), "quantity");
+        }
+        return " Amend %s to %s and %s."
+                .formatted(
+                        target,
+                        rejected.path("price").asLong() == Protocol.UNCHANGED
+                                ? "the same price"
+                                : "the price " + formatPrice(rejected, "price"),
+                        rejected.path("quantity").asLong() == Protocol.UNCHANGED
+                                ? "the same total"
+                                : "the total " + rejected.path("quantity"));
     }
 
     private static String explainPrice(JsonNode fill, String site, @Nullable JsonNode firstEvent) {

@@ -43,7 +43,7 @@ class OrderRecordCommandsTest {
         Files.writeString(directory.resolve("secret"), SECRET);
         commands.repeatUntilSuccessful("policy policy=static park_percent=0");
         commands.repeatUntilSuccessful(
-                "instruments load " + writeFile("symbol,tick_size\nPRICED,\nTICKED,0.25\nBUSTED,\nSPLIT,\n"));
+                "instruments load " + writeFile("symbol,tick_size\nPRICED,\nTICKED,0.25\nBUSTED,\nSPLIT,\nCANCELS,\n"));
         commands.repeatUntilSuccessful("accounts load "
                 + writeFile(
                         "account,role,secret\nbank,dealer,%1$s\nfund,trader,%1$s\nother,trader,%1$s\nauditor,viewer,%1$s\n"
@@ -84,6 +84,25 @@ class OrderRecordCommandsTest {
                         ",note\r\n",
                         ",100.25,150,IOC,250,5,\"'=1+1,\"\"é\"\"\",book 7,alice,,,,\r\n",
                         ",100,WITHIN_BOUND,,\r\n");
+    }
+
+    @Test
+    void explainStatesWhatACancelOrARejectedAmendChanged() {
+        tradeAndGetFillId("CANCELS", "a");
+        runAs("bank", "cancel CANCELS 11 --request-id 13");
+        runAs("fund", "cancel CANCELS 12 --request-id 14");
+        commands.assertFails("cancel CANCELS 99 --request-id 15" + formatLogon("bank"), "UNKNOWN_TARGET");
+        commands.assertFails("amend CANCELS 98 --quantity 5 --request-id 16" + formatLogon("bank"), "UNKNOWN_TARGET");
+
+        assertThat(runAs("bank", "explain CANCELS 13"))
+                .contains("The cancel of request 11 by request 13 is final at all sites.");
+        assertThat(runAs("fund", "explain CANCELS 12"))
+                .contains("The cancel of request 12 by request 14 cancelled nothing: the target had already ended")
+                .doesNotContain("{");
+        assertThat(runAs("bank", "explain CANCELS 15"))
+                .contains("cancelled nothing: no site knew the target")
+                .doesNotContain("{");
+        assertThat(runAs("bank", "explain CANCELS 16")).contains("Amend request 98 to the same price and the total 5.");
     }
 
     @Test
