@@ -43,14 +43,14 @@ public final class Checkers {
 
     private final CommittedLogs logs = new CommittedLogs();
     private final EscrowChecker escrowChecker = new EscrowChecker(logs);
-    private final CounterpartyChecker counterpartyChecker =
-            new CounterpartyChecker(site -> logs.isLost(site, 0), this::getWallNanos);
+    private final DeadlineChecker deadlineChecker = new DeadlineChecker();
+    private final CounterpartyChecker counterpartyChecker = new CounterpartyChecker(
+            site -> logs.isLost(site, 0), this::getWallNanos, deadlineChecker::getTrueStampNanos);
     private final MatchingChecker matchingChecker = new MatchingChecker(counterpartyChecker);
     private final TimestampChecker timestampChecker = new TimestampChecker();
     private final RequestChecker requestChecker = new RequestChecker(logs);
     private final AnswerChecker answerChecker = new AnswerChecker(logs);
     private final StoppedPostingChecker stoppedPostingChecker = new StoppedPostingChecker();
-    private final DeadlineChecker deadlineChecker = new DeadlineChecker();
     private final OrderRecordChecker orderRecordChecker = new OrderRecordChecker();
     private final DailyLimitChecker dailyLimitChecker = new DailyLimitChecker();
     private final QuoteProtectionChecker quoteProtectionChecker = new QuoteProtectionChecker();

@@ -18,10 +18,10 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,8 +33,6 @@ import java.util.stream.Stream;
 public final class CounterpartyChecker {
     /** Names one permission. {@code byDealer} tells the dealer's own from the operators'. */
     public record Pair(String dealerFirm, String clientFirm, boolean byDealer) {}
-
-    private static final long MAX_CLOCK_ERROR_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private record Level(int instrumentId, long price) {}
 
@@ -61,6 +59,7 @@ public final class CounterpartyChecker {
     private final Map<Level, Set<Integer>> dealerIdsByLevel = new HashMap<>();
     private final IntPredicate wasLost;
     private final LongSupplier trueClock;
+    private final ToLongFunction<CommittedEvent> trueStampReader;
 
     /** By true time, the {@link #time} of each answer. */
     private final NavigableMap<Long, Long> answerTimes = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
@@ -69,8 +68,12 @@ public final class CounterpartyChecker {
     private boolean areFirmsInForce;
     private long time;
 
-    /** @param wasLost tells whether a site was ever lost, so that it may lack a change that it had acknowledged */
-    CounterpartyChecker(IntPredicate wasLost, LongSupplier trueClock) {
+    /**
+     * @param wasLost tells whether a site was ever lost, so that it may lack a change that it had acknowledged
+     * @param trueStampReader returns the time of {@code trueClock} at which a leader stamped an event
+     */
+    CounterpartyChecker(IntPredicate wasLost, LongSupplier trueClock, ToLongFunction<CommittedEvent> trueStampReader) {
+        this.trueStampReader = trueStampReader;
         this.trueClock = trueClock;
         this.wasLost = wasLost;
     }
@@ -119,10 +122,10 @@ public final class CounterpartyChecker {
     void checkCommit(CommittedEvent committed, boolean isAtLeader) {
         Event event = committed.event();
         if (event.getType() == EventType.FILL) {
-            long sinceTime = isAtLeader
+            long sinceTime = isAtLeader || !areFirmsInForce
                     ? time
                     : answerTimes
-                            .floorEntry(event.getWallNanos() - MAX_CLOCK_ERROR_NANOS)
+                            .floorEntry(trueStampReader.applyAsLong(committed))
                             .getValue();
             require(
                     !isCertainlyBlocked(

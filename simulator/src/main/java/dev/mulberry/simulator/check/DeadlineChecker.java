@@ -130,7 +130,7 @@ final class DeadlineChecker {
     }
 
     /** Nearly every entry has a reading of its own. Otherwise the earliest time that the readings around it allow counts. */
-    private long getTrueStampNanos(CommittedEvent committed) {
+    long getTrueStampNanos(CommittedEvent committed) {
         long wallNanos = HybridTimestamp.getPhysicalNanos(committed.event().getWallNanos());
         NavigableMap<Long, Long> readings =
                 getWallReadings(committed.id().shard(), committed.id().origin());

@@ -19,13 +19,15 @@ import org.junit.jupiter.api.Test;
 
 /** The planted bugs {@code book-shows-blocked-postings} and {@code report-names-own-firm} fire the other rules. */
 class CounterpartyCheckerTest {
+    private static final long ANSWER_NANOS = 10_000_000;
     private static final int DEALER = 1;
     private static final int TRADER = 2;
     private static final int OWN_TRADER = 3;
     private static final Pair BY_DEALER = new Pair("Bank", "Fund", /* byDealer= */ true);
     private static final Pair BY_OPERATOR = new Pair("Bank", "Fund", /* byDealer= */ false);
 
-    private final CounterpartyChecker checker = new CounterpartyChecker(_ -> false, () -> 0);
+    private final CounterpartyChecker checker = new CounterpartyChecker(
+            _ -> false, () -> ANSWER_NANOS, fill -> fill.event().getWallNanos());
 
     @BeforeEach
     void defineFirms() {
@@ -68,8 +70,8 @@ class CounterpartyCheckerTest {
     void fillOfAFailedLeaderIsJudgedByItsStamp() {
         checker.beginAttempt(0, BY_DEALER, /* blocks= */ true).accept(List.of());
 
-        commitFill(0, TRADER, /* wallNanos= */ 0, /* isAtLeader= */ false);
-        assertThatThrownBy(() -> commitFill(0, TRADER, /* wallNanos= */ 600_000_000, /* isAtLeader= */ false))
+        commitFill(0, TRADER, ANSWER_NANOS - 1_000_000, /* isAtLeader= */ false);
+        assertThatThrownBy(() -> commitFill(0, TRADER, ANSWER_NANOS + 1_000_000, /* isAtLeader= */ false))
                 .isInstanceOf(Violation.class);
     }
 
