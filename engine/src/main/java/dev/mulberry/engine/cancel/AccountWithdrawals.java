@@ -12,6 +12,7 @@ import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.Request;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Withdrawals;
+import java.util.function.IntToLongFunction;
 
 /**
  * Withdraws all that this site knows of an account that has disconnected, is disabled or has reached its quote protection, and tells the other sites with
@@ -47,12 +48,31 @@ public final class AccountWithdrawals {
         }
     }
 
+    /**
+     * Withdraws a dealer that has reached its quote protection. All sites usually see that at once, so this one treats its own
+     * withdrawal like an imported one, and leaves each posting's cancel to its home. Otherwise each site would report one.
+     */
+    public void withdrawProtectedAccount(Request request) {
+        if (!log.canAppend()) {
+            withdrawAccount(request);
+            return;
+        }
+        int scope = withdrawals.findOrCreateScope(request.accountId, ALL_INSTRUMENTS);
+        scopes.raiseWatermarksToLogEnds(scope, /* isLocal= */ false, /* cancelId= */ 0);
+        sweep.startSweep(request.accountId);
+        appendWithdrawal(request.accountId, scope, site -> state.logs().getLastTimestamp(site) + 1);
+    }
+
     /** Tells the other sites what this site has withdrawn, so that they need not wait for its sweep. */
     public void logWithdrawal(int accountId) {
         int scope = withdrawals.findOrCreateScope(accountId, ALL_INSTRUMENTS);
+        appendWithdrawal(accountId, scope, site -> scopes.getLocalWatermark(scope, site));
+    }
+
+    private void appendWithdrawal(int accountId, int scope, IntToLongFunction watermarkBySite) {
         Event withdrawal = log.beginEvent(EventType.ACCOUNT_WITHDRAWN).set(EventField.ACCOUNT_ID, accountId);
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            withdrawal.set(EventField.getTimestampField(site), scopes.getLocalWatermark(scope, site));
+            withdrawal.set(EventField.getTimestampField(site), watermarkBySite.applyAsLong(site));
         }
         log.append(withdrawal);
         recordWithdrawal(scope, state.getLocalSite(), withdrawal);

@@ -100,7 +100,7 @@ public final class RequestScheduler {
         Request withdrawal = new Request();
         state.controls()
                 .getQuoteProtections()
-                .setWithdrawer(accountId -> accountWithdrawals.withdrawAccount(
+                .setWithdrawer(accountId -> accountWithdrawals.withdrawProtectedAccount(
                         withdrawal.reset(accountId, MassCancels.UNSOLICITED, Protocol.ALL_INSTRUMENTS, 0)));
         state.withdrawals().addAttachment(appliedMassCancels);
         MassCancelIds ids = new MassCancelIds(state);

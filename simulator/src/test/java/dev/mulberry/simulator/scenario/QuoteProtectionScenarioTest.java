@@ -59,6 +59,19 @@ class QuoteProtectionScenarioTest extends Scenario {
     }
 
     @Test
+    void onlyTheHomeCancelsAPostingWhenEverySiteTriggers() {
+        buyInShard(traderAtB, 0, 15);
+        buyInShard(traderAtC, 1, 15);
+
+        runForMillis(7000);
+
+        assertThat(countReports()).containsOnly(1);
+        assertThat(listEvents("a", EventType.CANCELLED)).hasSameSizeAs(simulation.getInstruments());
+        assertThat(listEvents("b", EventType.CANCELLED)).isEmpty();
+        assertThat(listEvents("c", EventType.CANCELLED)).isEmpty();
+    }
+
+    @Test
     void fillsOfSeveralSitesAddUpButOnlyWithinTheInterval() {
         buyInShard(traderAtB, 0, 20);
         runForMillis(6500);
