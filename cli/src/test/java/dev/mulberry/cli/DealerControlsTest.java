@@ -33,6 +33,7 @@ class DealerControlsTest {
                 account,role,secret,firm
                 bank,dealer,%1$s,"Crédit Nord, S.A."
                 broker,dealer,%1$s,Broker
+                former,dealer,%1$s,Boutique
                 cautious,dealer,%1$s,
                 fund,trader,%1$s,Acme
                 insurer,trader,%1$s,Insurer
@@ -88,6 +89,18 @@ class DealerControlsTest {
         commands.assertFails("halt --all --account broker", "NOT_PERMITTED");
 
         assertThat(commands.runSuccessfully("counterparties list")).doesNotContain("Insurer");
+    }
+
+    @Test
+    void disabledDealerChangesNoControl() {
+        commands.runSuccessfully("counterparties block Acme --account former");
+        commands.runSuccessfully("accounts disable former");
+
+        commands.assertFails("counterparties unblock Acme --account former", "ACCOUNT_DISABLED");
+        commands.assertFails("quote-protection set --max-value 1 --interval 1s --account former", "ACCOUNT_DISABLED");
+
+        assertThat(commands.runSuccessfully("counterparties list --firm Boutique --json"))
+                .contains("\"blocked_by\":\"dealer\"");
     }
 
     @Test

@@ -92,6 +92,10 @@ public final class DealerCommands {
                     Reason.NOT_PERMITTED,
                     "only a dealer can run this command, and " + account.name() + " has role " + account.role());
         }
+        if (data.isDisabled(accountId)) {
+            throw new CommandException(
+                    Reason.ACCOUNT_DISABLED, "account " + account.name() + " is disabled. Nothing changed");
+        }
         return account;
     }
 }
