@@ -8,7 +8,8 @@ sent 1,000 requests/s for 270 s from 96 accounts, with `--features closes,sender
 | `--upgrade-from` and `--client-from` the real 0.6.0, seed 7101 | No logon. Then 38,517 violations of `REPORT_SURVIVES` | Passed |
 | `--lose-site c`, seed 7102 | 61,465 violations of `REPORT_SURVIVES` | Passed |
 
-The audit does not use the new controls, busts or `explain`, so neither run covers them.
+A run of 90 s with `--features fix,limits,instruments,export` and seed 7103 passed at 46ad7c417. The audit does not use the new controls, busts or
+`explain`, so no run covers them.
 
 ## Two bugs of the audit
 
@@ -22,4 +23,4 @@ The audit does not use the new controls, busts or `explain`, so neither run cove
 
 Seeds 32000470, 32000523, 32000757 and 32000958 of f28fff29c found a request's history out of order. The checker was right. In the first, one page ended with an
 event of site c, and the next had an event of site a that was stamped 35 ms earlier. Each page is sorted, but a site can import such an event between two.
-`readRequestHistory` now sorts all pages (`RequestHistoryTest`). `explain` already sorted its steps. The first seed passes with the fix; the others were not replayed with it.
+`readRequestHistory` now sorts all pages (`RequestHistoryTest`). `explain` already sorted its steps. All four seeds pass with the fix.
