@@ -27,3 +27,5 @@ A restored venue gives limited firms no allowance on the day of the restore. Tha
 - The quote protection checker was right at seeds 305 and 32001086: [duplicated messages counted twice](../bugs/matching/duplicated-sum-triggers-quote-protection.md).
 - `RiskRulesChecker` was wrong at seed 380, where it valued a sell at its higher fill price. The first correction used the workload's lowest price instead, and so would have passed a sell
   that only its own price takes over the maximum. The checker now values each order at the terms in its first event, and each fill as a part of its posting.
+- `OperatorChangeChecker` was wrong at seed 311. It took a site's newest reference data to be that with the highest sum of sequences, which was the lost predecessor's, although the
+  replacement's nodes had the close that it missed. It now prefers the later incarnation, so it also no longer credits a replacement with lost changes. Nobody else has reviewed this correction.

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 
 /** The closes and disables that operators have sent, and which of them each site and shard has. */
 public final class OperatorCommands {
-    /** A replacement's data has fewer versions than its predecessor's. */
+    /** Orders the data of one incarnation of a site. */
     private static final Comparator<ReferenceData> DATA_ORDER = Comparator.comparing(
                     ReferenceData::getRestrictionVersion,
                     Comparator.comparingInt(version -> version.sequenceA() + version.sequenceB() + version.sequenceC()))
@@ -141,7 +141,10 @@ public final class OperatorCommands {
 
     private void recordData(int site, ReferenceData data) {
         scheduledCloses.addCloses(data, changes);
-        dataBySite.merge(site, data, BinaryOperator.maxBy(DATA_ORDER));
+        // A replacement lacks the changes that were lost with its predecessor, and can have others.
+        Comparator<ReferenceData> incarnationOrder = Comparator.comparingInt(
+                candidate -> candidate.getSiteState(site).incarnation());
+        dataBySite.merge(site, data, BinaryOperator.maxBy(incarnationOrder.thenComparing(DATA_ORDER)));
     }
 
     private static Optional<Scope> parseScope(String name, String argument, ReferenceData data) {
