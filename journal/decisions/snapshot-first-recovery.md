@@ -85,5 +85,9 @@ It travels at one chunk of 128 KiB per round trip and shard.
 **Archives (simulator seed 29).** Expired events came at one page per two round trips, which had sufficed for a damaged block. A replacement with a short retention
 period missed the progress limit. The archive is now streamed like the rest, and a peer that lacks the events says so.
 
+**Window (simulator seed 32001070 at f28fff29).** A replacement missed the progress limit while it fetched 24,000 events without a stall: eight pages per round trip
+of 70 ms were the limit, which is 15 MB/s per shard at the production page size. The window to another site is now 16 pages, and the seed passes with only that change.
+A narrow real link was not measured.
+
 **Real processes, one run.** Three local sites of one node and one shard had 218,360 events. The replacement imported 48,094 of them, which is the
 first window of each log and the events after the snapshot, and fetched the others in 95 pages. Its export equalled a survivor's byte for byte.

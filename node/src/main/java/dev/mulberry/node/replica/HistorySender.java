@@ -6,6 +6,7 @@ import dev.mulberry.node.replica.TransferMessage.HistoryData;
 import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
 import dev.mulberry.node.replica.TransferMessage.HistoryMissing;
 import dev.mulberry.node.replica.TransferMessage.HistoryRequest;
+import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.storage.history.HistoryEvent;
 import dev.mulberry.storage.history.HistoryGap;
 import dev.mulberry.storage.history.HistoryPage;
@@ -26,6 +27,9 @@ import java.util.List;
 final class HistorySender {
     private static final int WINDOW_PAGE_COUNT = 8;
 
+    /** The round trip to another site limits the stream to this many pages in about 70 ms. */
+    private static final int REMOTE_WINDOW_PAGE_COUNT = 16;
+
     /** The index after each unacknowledged page, oldest first. */
     private final ArrayDeque<Long> pageEndIndexes = new ArrayDeque<>();
 
@@ -34,6 +38,7 @@ final class HistorySender {
     private final ReplicaHost host;
     private final int peerId;
     private final int pageBytes;
+    private final int windowPageCount;
     private int origin;
     private long nextIndex;
     private boolean reading;
@@ -50,6 +55,8 @@ final class HistorySender {
         this.history = history;
         this.peerId = peerId;
         this.pageBytes = pageBytes;
+        boolean isRemote = NodeId.getSite(peerId) != host.getNodeContext().getSite();
+        windowPageCount = isRemote ? REMOTE_WINDOW_PAGE_COUNT : WINDOW_PAGE_COUNT;
     }
 
     void onRequest(HistoryRequest request) {
@@ -74,7 +81,7 @@ final class HistorySender {
     }
 
     private void readNextPage() {
-        if (pageEndIndexes.size() >= WINDOW_PAGE_COUNT) {
+        if (pageEndIndexes.size() >= windowPageCount) {
             return;
         }
         boolean isArchived = servesArchive
