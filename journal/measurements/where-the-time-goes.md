@@ -146,6 +146,53 @@ Two things stand in the way, and runs of 20 s show only the first:
   The checkpoint round, which starts when half of the log is full, is the suspect; that was not confirmed. The run of 0.6.0 with no steal had one second of 63 ms at 43 s.
   A probe of the bare disk beside 90 MB/s of paced overwrites had no such stalls, but it synced no background file, and created none.
 
+## After the second round of speed work
+
+Commit c5c2ae50 has [evenly spaced checkpoints](../decisions/checkpoint-schedule.md), [commit rounds](../decisions/commit-rounds.md), [compact TLS records](../decisions/tls-records.md),
+[a cheaper engine](engine-in-the-cluster.md) and the venue's controls, unused. It ran for 60 s alternately with release 0.6.0, in this order. No run had a violation or an overload refusal.
+**It needs less CPU time than before, but its p99 is still worse than that of 0.6.0.**
+
+| | 0.6.0 | New (invalid) | 0.6.0 | New | 0.6.0 | New |
+|---|---|---|---|---|---|---|
+| Seed | 27369 | 9261 | 4066 | 7772 | 17744 | 23857 |
+| Steal, cores | 0.03 | 2.95 | 0.04 | 0.03 | 0.09 | 0.15 |
+| Fill p50, ms | 2.86 | 4.73 | 3.07 | 3.28 | 3.11 | 3.77 |
+| Fill p99 | 8.6 | 64.0 | 9.7 | 16.5 | 11.1 | 36.8 |
+| First response p99 | 8.6 | 62.3 | 9.9 | 16.2 | 11.1 | 34.9 |
+| Confirmed p99 | 246 | 286 | 245 | 249 | 245 | 253 |
+| Cores of the nodes + the generator | 20.6 + 9.5 | 17.7 + 6.7 | 20.6 + 9.5 | 17.8 + 6.3 | 20.7 + 9.5 | 18.6 + 7.0 |
+| Disk / WAN bytes per request | 1,164 / 99 | 1,259 / 116 | 1,147 / 99 | 1,343 / 117 | 1,142 / 99 | 1,315 / 116 |
+| Local fills; false refusals, % | 98.87; 0.057 | 98.82; 0.053 | 98.89; 0.060 | 98.79; 0.039 | 98.87; 0.050 | 98.79; 0.042 |
+
+| The two valid runs | Limit | 7772 | 23857 |
+|---|---|---|---|
+| The host's CPU time, µs per request; idle | 114; 25% | 120; 21.0% | 127; 16.8% |
+| Shard loops, user + kernel; the busiest | | 27.6 + 8.2; 79% | 30.7 + 7.3; 88% |
+| Apply threads | | 12.1 + 1.8 | 11.4 + 1.7 |
+| Gateway loops | 15 to 16 in the kernel | 11.4 + 17.9; 62% | 12.4 + 18.5; 66% |
+| Generator loops | 15 to 16 in the kernel | 11.3 + 16.8; 67% | 13.2 + 18.2; 73% |
+| Time in iterations over 1 ms, shard / gateway loops | 0.5 / 0.2% | 0.3 / 1.3% | 1.4 / 2.2% |
+| Time in log writes over 1.5 ms | 0.3% | 8.5% | 8.5% |
+| The slowest 1%: mean ms in the commit, of the total | | 18 of 22 | 37 of 44 |
+| Fills over 5 ms: a log write / the leader computing | | 60 / 25% | 36 / 42% |
+
+**Slow log writes set the p99.** Both valid runs had them for 7 or 8 seconds from second 38 or 40, with a one-second p99 of up to 37 and 76 ms. Most other seconds had 5 to 10 ms. So spacing the
+checkpoints did not remove these stalls. Release 0.6.0, which writes 14% fewer bytes, had none of that size. The probe was not run beside these runs; in its earlier ones the host alone gave 1.2 to 1.9 ms.
+
+Runs of 30 s end before those seconds. These are of e9c4ba66 with the shipping tick of 20 ms, in this order:
+
+| Run | Steal | Host, µs per request | Fill p50 | p99 | Overloaded | Longest stall, ms |
+|---|---|---|---|---|---|---|
+| `open` | 0.22 | 128.2 | 4.27 | 11.5 | 0 | 33 |
+| `--venue-controls` | 0.09 | 133.5 | 5.70 | 477 | 40,432 | 173 |
+| a2 killed at 15 s and restarted at 25 s | 0.25 | 126.2 | 5.58 | 56.5 | 3 | 365 |
+| `open` | 0.01 | 122.9 | 3.25 | 6.9 | 0 | 35 |
+| `--venue-controls` | 0.01 | 128.1 | 4.23 | 309 | 26,524 | 206 |
+| The same kill at 100,000 orders/s | 0.03 | 159.4 | 2.93 | 15.6 | 0 | 78 |
+
+The controls add 4.2% to the host's CPU time and 5 to 6.5% to the useful time, but saturated loops understate that. Their p99 comes from the first two to four seconds, in which the leaders were computing; the refusals
+probably do too. We suspect code that the warm-up never compiled, or the first grants of allowance, and traced neither. The kills predate [a fix of the election](../bugs/nodes/late-append-postpones-election.md).
+
 ## The stalls
 
 **Another thread on a loop's CPU: 25 to 101 ms.** In five of the first six runs, one generator loop had repeated stalls in its run queue, a multiple of about 1.04 s apart.
