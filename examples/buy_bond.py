@@ -1,4 +1,4 @@
-"""Buys a bond at up to the best offer, with the Python package. See docs/python.md."""
+"""Buys a bond at up to the best offer, with the Python package. See docs/integrating/python.md."""
 
 import argparse
 

@@ -1,7 +1,8 @@
-"""Illustrates the wire protocol with one buy order, for authors of clients. To trade from Python, see docs/python.md.
+"""Illustrates the wire protocol with one buy order, for authors of clients.
 
+To trade from Python, see docs/integrating/python.md.
 The account's secret is read from MULBERRY_SECRET. A production client must also send heartbeats, reconnect and carry
-cursors; see docs/protocol.md.
+cursors; see docs/integrating/protocol.md.
 """
 
 import argparse

@@ -46,7 +46,7 @@ Any site may have sold any quantity after the backup, and released any reserve. 
 A restore replays the whole history, once for the command and once on each node. A snapshot in the backup would bound that, but a shard's state is specific to its site.
 Two restores from separate copies of one backup choose the same incarnation; nothing is sold twice, but event ids repeat.
 
-The commands' times are in [the manual](../../docs/backup.md#time-and-size). While the host's load average was about 160, the same `backup verify` took 59 s instead of 5.9, an increment of 1,465
+The commands' times are in [the manual](../../docs/operating/backup.md#time-and-size). While the host's load average was about 160, the same `backup verify` took 59 s instead of 5.9, an increment of 1,465
 events took 43 s, and `restore` of the small backup took 19 s.
 
 ## Checks

@@ -102,4 +102,4 @@ At the peak, a killed node's shards had leaders only after 105 ms, although the 
 | The re-elected shards replay first | 27 | 123 |
 
 Streams that only lost their leader then got a replay group of their own, so that they do not wait for the history reads of moved sessions.
-[Performance](../../docs/performance.md#other-workloads-and-faults) has the runs with that change.
+[Performance](../../docs/internals/performance.md#other-workloads-and-faults) has the runs with that change.

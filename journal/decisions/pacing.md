@@ -69,7 +69,7 @@ promise in the examples that the checker listed, except that this last one also 
 The catch-up started at eight times real time and never fell below 1.5. It now starts from the node's idle time, and slows to 1.1
 while any thread is over 80% busy. A busy sender paces its backlog, and placement ignores the load of a catch-up. With site b cut off
 for 60 s at the peak, before the sender's pacing: p99 19.8 ms, 300 ms in the heal's second, nothing refused, and two unplanned
-elections. [Performance](../../docs/performance.md#other-workloads-and-faults) has the final runs.
+elections. [Performance](../../docs/internals/performance.md#other-workloads-and-faults) has the final runs.
 
 A restarted node's state transfer was unpaced too. After a kill and restart, spacing its reads (together with the sender's fix in
 [gateway-capacity.md](../measurements/gateway-capacity.md)) took one run from a p99 of 505 ms and 80,506 refusals to 82 ms and none.

@@ -4,7 +4,7 @@
 
 Raft assumes that a disk never forgets. Ours may come back empty, damaged, or as an older copy that looks perfectly valid.
 With an entry committed on replicas 1 and 2 only, an old disk on 2 lets 2 and 3 elect a leader without it. A replica cannot
-detect this, so it must assume it after every start. `docs/replication.md` states the rule; this is how it got there.
+detect this, so it must assume it after every start. `docs/internals/replication.md` states the rule; this is how it got there.
 
 ## Rules that fail
 

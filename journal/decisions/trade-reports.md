@@ -55,7 +55,7 @@ A viewer with a firm is refused: an operator would expect it to see only that fi
 
 ## Speed
 
-[Performance](../../docs/performance.md#reports-and-python) has the table. Lists, and a period without trades, did not grow with ten times the data. The largest gap was between reading 1.1 million
+[Performance](../../docs/internals/performance.md#reports-and-python) has the table. Lists, and a period without trades, did not grow with ten times the data. The largest gap was between reading 1.1 million
 trades (4.8 s) and exporting them as JSON (15.8 s, of which 3.5 s start the JVM).
 
 | Attempt | Result |

@@ -33,7 +33,7 @@ a record without its flags, its lineage or its batch number, or one that is stor
 
 ## The design
 
-[The manual](../../docs/replication.md#verified-disks) has the rule. These choices are not obvious from it:
+[The manual](../../docs/internals/replication.md#verified-disks) has the rule. These choices are not obvious from it:
 
 - **The name of a record has the node, the cluster and the boot, but no port or path.** With those, an edit of the cluster file and its reversal
   would leave an outdated record that matches an old copy. A clone with the same certificates therefore takes the record over, which costs an

@@ -1,6 +1,6 @@
 # The harder target
 
-`ScaleBenchmark` takes three sites of one node through a trading day and through a cut; [docs/performance.md](../../docs/performance.md#ten-million-postings) has the command and the current figures.
+`ScaleBenchmark` takes three sites of one node through a trading day and through a cut; [docs/internals/performance.md](../../docs/internals/performance.md#ten-million-postings) has the command and the current figures.
 All nodes, the link emulator and the clients shared four virtual CPUs of a host that ran other builds and loads, and the nodes had no warm-up. One run each.
 
 ## What the first runs showed

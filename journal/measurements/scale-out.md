@@ -1,7 +1,7 @@
 # Scaling out on VMs
 
 The goal was 1,500,000 requests/s with the 30% hot instrument. We reached about a quarter of that. Each figure is one run on
-8-vCPU VMs whose traffic passes through user-space tunnels; `docs/performance.md` has the table.
+8-vCPU VMs whose traffic passes through user-space tunnels; `docs/internals/performance.md` has the table.
 
 **The network is limited by packets, not bytes.** At 150,000 orders/s on twelve nodes per site, most nodes sent about 5 MB/s,
 but 60,000 to 110,000 TCP segments/s. A raw TCP round trip inside a site rose from 2 ms to between 9 and 21 ms, and an order
@@ -68,7 +68,7 @@ Placement made 140 to 177 leadership transfers during each of these runs and its
 violation, no unanswered request, no overload refusal and a fill p99 under 500 ms at every generator. A backlog can then be at most
 2.5% of the run.
 
-Four clusters ran side by side on 111 VMs, by the method of `docs/performance.md`. No report had a violation. Builds were run in
+Four clusters ran side by side on 111 VMs, by the method of `docs/internals/performance.md`. No report had a violation. Builds were run in
 sequence, not alternately, so only large differences mean anything.
 
 | Build | Change |

@@ -4,7 +4,7 @@
 
 The simulator and the benchmark's checker were written with the product, and share its assumptions. A reviewer who had
 written none of it listed the promises from the requirements and the manual alone, and checked them from outside.
-[docs/guarantees.md](../../docs/guarantees.md) is the result: the five promises, their limits, and the method.
+[docs/concepts/guarantees.md](../../docs/concepts/guarantees.md) is the result: the five promises, their limits, and the method.
 
 | Promise in the manual | Checked in 0.1.0 by |
 |---|---|
@@ -346,7 +346,7 @@ A fifth reviewer ran each of these once on b0ee8f4, with the same recorder, chec
 
 ## The audit of 0.5.0
 
-A sixth reviewer listed the meaning of every reason and final report ([docs/guarantees.md](../../docs/guarantees.md#reasons-and-final-reports)). Seven
+A sixth reviewer listed the meaning of every reason and final report ([docs/concepts/guarantees.md](../../docs/concepts/guarantees.md#reasons-and-final-reports)). Seven
 rules were added for those that nothing checked: `SOLD_OUT`, `NO_LOCAL_QUOTA`, the other refusals, the fields of an order's reports, cut-offs,
 sold-out postings and the acceptance of a mass cancel. An early pass ran about 60,000 simulator seeds on four commits, and 31 audits on virtual machines.
 
@@ -370,7 +370,7 @@ Each was traced in the exported history, or in the FIX messages, before the chec
 
 | Alarm | Cause | Change |
 |---|---|---|
-| Up to 888,360 fills out of priority | A mass cancel or disconnection now stops a posting before any event names it | The [tolerance](../../docs/guarantees.md#tolerances) covers both. In return, a posting that was passed over may never fill there again |
+| Up to 888,360 fills out of priority | A mass cancel or disconnection now stops a posting before any event names it | The [tolerance](../../docs/concepts/guarantees.md#tolerances) covers both. In return, a posting that was passed over may never fill there again |
 | 32 fills after a mass cancel | The site had logged a late copy, and rightly spared a posting that followed the original | A mass cancel dates from its first copy |
 | A cancel said that its target never ran | A FIX order of another account had the same request id | Only the recorder's accounts count |
 | FIX orders without an answer | A cancel or replace overtook the order, and the answer carries its ClOrdID | That answer counts |
@@ -455,7 +455,7 @@ the peak, full disks, NTP servers, witness recovery on real processes, the upgra
 
 ## The pass on 98aa686
 
-A reviewer who wrote none of the changes after 272da2e read them, and ran the pass in [docs/testing.md](../../docs/testing.md#results).
+A reviewer who wrote none of the changes after 272da2e read them, and ran the pass in [docs/internals/testing.md](../../docs/internals/testing.md#results).
 Nobody else has checked that reviewer's two fixes.
 
 | Changed test or checker | Verdict |

@@ -15,7 +15,7 @@ A run of 90 s with `--features fix,limits,instruments,export` and seed 7103 pass
 
 - **No logon.** `--client-from` loaded 0.6.0's client with this release's transport, whose handover now needs a handler that the old client does not
   install. No application has that mixture. The loader takes the transport from the other release too (`PreviousClientLoaderTest`).
-- **`REPORT_SURVIVES`.** A `REJECTED` event now has the price and quantity of its posting or amend, as docs/order-record.md says, and the report still has
+- **`REPORT_SURVIVES`.** A `REJECTED` event now has the price and quantity of its posting or amend, as docs/operating/order-record.md says, and the report still has
   none. The rule required them to be equal, which meant both 0. It now requires 0 in the report, and in the event either 0 or what the client sent
   (`HistoryCheckTest`). The simulator checks that a first event has its terms. Nobody else has reviewed the replacement.
 

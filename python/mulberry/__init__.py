@@ -1,4 +1,4 @@
-"""The Python client of the Mulberry venue. See docs/python.md."""
+"""The Python client of the Mulberry venue. See docs/integrating/python.md."""
 
 from .errors import MulberryError, OutcomeUnknownError, RequestRejectedError
 from .model import (

@@ -1,4 +1,4 @@
-"""Converts between the package's types and the objects of docs/json-session.md."""
+"""Converts between the package's types and the objects of docs/integrating/json-session.md."""
 
 from collections.abc import Callable, Mapping
 from decimal import Decimal

@@ -2,7 +2,7 @@
 
 
 class MulberryError(Exception):
-    """A failed call. reason is one of the errors in docs/protocol.md, such as "UNKNOWN_INSTRUMENT"."""
+    """A failed call. reason is one of the errors in docs/integrating/protocol.md, such as "UNKNOWN_INSTRUMENT"."""
 
     def __init__(self, reason: str, detail: str, request_id: int | None = None) -> None:
         super().__init__(reason, detail, request_id)

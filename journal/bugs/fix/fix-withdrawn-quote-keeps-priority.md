@@ -12,5 +12,5 @@ called a right fill a violation.
 
 **Cost.** Nothing. The venue's own rule is unchanged, so a client of the binary protocol can still wait up to 2 s between its cancel and its posting.
 
-That window was reviewed again, and is the [documented rule](../../../docs/matching.md#priority-and-price), which `ReplacementTest` checks. The FIX gateway is itself a binary client. If its node fails between
+That window was reviewed again, and is the [documented rule](../../../docs/integrating/matching.md#priority-and-price), which `ReplacementTest` checks. The FIX gateway is itself a binary client. If its node fails between
 its cancel and its posting, the shard gets the same commands at the same times as from a dealer who waits, and the unchanged quote is promised its priority.

@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!--
   The client protocol. A connection is a TLS stream of frames; a frame is a little-endian int32 length followed by that
-  many bytes, which hold one message. Both sides put many frames in one write. docs/protocol.md describes the flows.
+  many bytes, which hold one message. Both sides put many frames in one write. docs/integrating/protocol.md describes the flows.
 
   Compatible changes append fields or add messages and raise the schema version. A receiver skips unknown messages.
   Schema version 4 used the template ids 44 and 45.
@@ -109,7 +109,7 @@
       <validValue name="IN_DOUBT" description="A retired site held quantity of the posting; it is never sold again">12</validValue>
       <validValue name="QUOTE_PROTECTION_TRIGGERED" sinceVersion="5" description="The origin site has withdrawn all of the dealer's postings. It names no request and no instrument">15</validValue>
     </enum>
-    <!-- docs/protocol.md says what a client should do about each reason. -->
+    <!-- docs/integrating/protocol.md says what a client should do about each reason. -->
     <enum name="Reason" encodingType="uint8">
       <validValue name="NONE">0</validValue>
       <validValue name="SOLD_OUT" description="No site is known to have matching quantity">1</validValue>

@@ -42,8 +42,9 @@ import picocli.CommandLine.Spec;
         name = "audit/run",
         showDefaultValues = true,
         sortOptions = false,
-        description = "Trades on three sites under faults, and checks what the clients saw against docs/guarantees.md."
-                + " Exits with 1 if a rule is violated or a node exits unexpectedly.")
+        description =
+                "Trades on three sites under faults, and checks what the clients saw against docs/concepts/guarantees.md."
+                        + " Exits with 1 if a rule is violated or a node exits unexpectedly.")
 public final class AuditCommand implements Callable<Integer> {
     private static final int MAX_JOIN_ATTEMPTS = 8;
     private static final int MIN_STALLED_REQUESTS_PER_SECOND = 100;

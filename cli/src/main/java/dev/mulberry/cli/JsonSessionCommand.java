@@ -24,7 +24,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "session",
         description =
-                "Keep a session open, and answer calls in JSON Lines on standard input. See docs/json-session.md.")
+                "Keep a session open, and answer calls in JSON Lines on standard input. See docs/integrating/json-session.md.")
 final class JsonSessionCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec = CommandSpec.create();

@@ -335,7 +335,7 @@ public final class Session implements AutoCloseable {
 
     /**
      * Has each site withdraw all postings of this dealer account when it sees them trade {@code maxValue} within {@code interval}, and
-     * report {@code QUOTE_PROTECTION_TRIGGERED}. Fills in flight can exceed the value; see docs/dealer-controls.md. The setting outlasts
+     * report {@code QUOTE_PROTECTION_TRIGGERED}. Fills in flight can exceed the value; see docs/integrating/dealer-controls.md. The setting outlasts
      * the session, and works at a site that is cut off.
      *
      * @param maxValue in units of the currency; 0 removes the protection

@@ -10,9 +10,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.w3c.dom.Element;
 
-/** Keeps the reference part of docs/protocol.md equal to the schema. */
+/** Keeps docs/integrating/messages.md equal to the schema. */
 class ProtocolPageTest {
-    private static final Path PAGE = Path.of("../docs/protocol.md");
+    private static final Path PAGE = Path.of("../docs/integrating/messages.md");
+    private static final Path PROTOCOL_PAGE = Path.of("../docs/integrating/protocol.md");
     private static final String MARKER =
             "<!-- The rest is generated from protocol.xml by: ./mulberry test -pl protocol -Dprotocol.writePage=true -->\n";
 
@@ -37,7 +38,8 @@ class ProtocolPageTest {
         assertThat(Files.readString(PAGE).lines())
                 .as(MARKER)
                 .containsExactlyElementsOf(expectedPage.lines().toList());
-        assertThat(expectedPage).contains("schema `version` (" + MessageHeaderEncoder.SCHEMA_VERSION + ")");
+        assertThat(Files.readString(PROTOCOL_PAGE))
+                .contains("schema `version` (" + MessageHeaderEncoder.SCHEMA_VERSION + ")");
         for (Element message : SchemaReference.listChildren(schema, "sbe:message")) {
             String name = message.getAttribute("name");
             Class<?> encoder = Class.forName(getClass().getPackageName() + "." + name + "Encoder");

@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** Checks the history of an instrument against the "Instrument rules" of docs/matching.md. */
+/** Checks the history of an instrument against the "Instrument rules" of docs/integrating/matching.md. */
 record InstrumentCheck(InstrumentRecord instrument, Findings findings) {
     private static final Set<String> TRADING_TYPES = Set.of("POSTED", "REPRICED", "AMENDED", "FILL");
 

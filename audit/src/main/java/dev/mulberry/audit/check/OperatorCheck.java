@@ -6,7 +6,7 @@ import dev.mulberry.audit.record.HistoryEvent;
 import dev.mulberry.audit.record.PlacementStep;
 import java.util.List;
 
-/** Checks the results of operator commands against docs/administration.md, docs/history.md and docs/placement.md. */
+/** Checks the results of operator commands against docs/operating/commands.md, docs/operating/history.md and docs/operating/placement.md. */
 final class OperatorCheck {
     private final Findings findings;
 

@@ -23,7 +23,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Checks the reason of each refusal, and the type and fields of each report of an order, against docs/protocol.md. The recorder's
+ * Checks the reason of each refusal, and the type and fields of each report of an order, against docs/integrating/protocol.md. The recorder's
  * requests are all valid and permitted.
  */
 final class ReasonCheck {

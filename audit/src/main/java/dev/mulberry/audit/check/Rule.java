@@ -1,6 +1,6 @@
 package dev.mulberry.audit.check;
 
-/** The checked properties, each with the number of its promise in docs/guarantees.md or the name of its feature. */
+/** The checked properties, each with the number of its promise in docs/concepts/guarantees.md or the name of its feature. */
 public enum Rule {
     /** In timestamp order, the fills of a posting never exceed its last final quantity. Void fills count too. */
     NO_OVERSELL(1),

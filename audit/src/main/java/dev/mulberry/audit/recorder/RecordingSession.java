@@ -54,7 +54,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * An application that follows docs/client.md, and logs what it sends and receives. Besides trading it retries requests,
+ * An application that follows docs/integrating/client.md, and logs what it sends and receives. Besides trading it retries requests,
  * reads, moves between sites, and restarts from its resume token. Confined to the single event loop of its client.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed query or logon is an expected result of a fault.

@@ -208,7 +208,8 @@ public final class JsonSession {
                 };
             }
             default ->
-                throw new IllegalArgumentException("there is no method '" + method + "'; see docs/json-session.md");
+                throw new IllegalArgumentException(
+                        "there is no method '" + method + "'; see docs/integrating/json-session.md");
         };
     }
 

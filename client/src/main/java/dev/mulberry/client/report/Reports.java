@@ -33,7 +33,7 @@ import java.util.function.Function;
 
 /**
  * Reads trades and open requests from all shards of a session's site. An operator or viewer gets those of every account, and a
- * trader or dealer its own. Thread-safe. See docs/reports.md.
+ * trader or dealer its own. Thread-safe. See docs/operating/reports.md.
  */
 public final class Reports {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(25);

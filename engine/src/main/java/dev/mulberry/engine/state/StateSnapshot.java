@@ -14,7 +14,7 @@ import java.util.function.Predicate;
  * An immutable capture of a {@link StateStore}, for one use on any thread. {@link #writeTo}, {@link #computeHash} and
  * {@link #close} each end it; until then the engine copies each unread block that it changes.
  *
- * <p>docs/formats.md describes the format. The snapshot store adds the checksum.
+ * <p>docs/internals/formats.md describes the format. The snapshot store adds the checksum.
  */
 public final class StateSnapshot implements AutoCloseable {
     static final int FORMAT_VERSION = 3;

@@ -27,7 +27,7 @@ import java.util.zip.GZIPOutputStream;
 
 /**
  * The files of a backup: numbered increments, each of which counts once its manifest is in place and never changes afterwards.
- * docs/formats.md has the layout. The caller keeps other writers out.
+ * docs/internals/formats.md has the layout. The caller keeps other writers out.
  */
 public final class BackupDirectory {
     private static final String MANIFEST_DIRECTORY = "manifests";

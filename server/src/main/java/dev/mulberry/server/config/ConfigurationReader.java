@@ -24,7 +24,7 @@ import org.tomlj.Toml;
 import org.tomlj.TomlParseError;
 import org.tomlj.TomlParseResult;
 
-/** Defines the keys, defaults and limits of the cluster file. docs/configuration.md describes them. */
+/** Defines the keys, defaults and limits of the cluster file. docs/operating/configuration.md describes them. */
 final class ConfigurationReader {
     private static final int MAX_PORT = 65_535;
     private static final int NTP_PORT = 123;

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ScheduleFileTest {
-    private static final Path EXAMPLE_FILE = Path.of("../docs/schedule.toml");
+    private static final Path EXAMPLE_FILE = Path.of("../docs/operating/schedule.toml");
 
     @TempDir
     Path directory;

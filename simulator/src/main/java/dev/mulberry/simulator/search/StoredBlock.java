@@ -8,7 +8,7 @@ import java.util.List;
 
 /** The location of a history block on a disk, and its events: those after {@code previousIndex} through {@code lastIndex}. */
 record StoredBlock(String path, int startOffset, int endOffset, long previousIndex, long lastIndex) {
-    // The layout of docs/formats.md.
+    // The layout of docs/internals/formats.md.
     private static final int MAGIC = 0x324C424D;
     private static final int PREVIOUS_INDEX_OFFSET = 8;
     private static final int LAST_INDEX_OFFSET = 24;

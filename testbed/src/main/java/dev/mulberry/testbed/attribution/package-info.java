@@ -1,2 +1,2 @@
-/** Joins each slow fill with the flight recorders of the threads on its path. See docs/benchmark.md. */
+/** Joins each slow fill with the flight recorders of the threads on its path. See docs/internals/benchmark.md. */
 package dev.mulberry.testbed.attribution;
