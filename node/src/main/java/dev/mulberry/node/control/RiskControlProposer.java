@@ -1,26 +1,20 @@
 package dev.mulberry.node.control;
 
+import dev.mulberry.engine.RiskCommandWriter;
 import dev.mulberry.engine.allowance.Allowances;
-import dev.mulberry.engine.allowance.DailyLimit;
-import dev.mulberry.engine.command.DailyLimitCommandEncoder;
-import dev.mulberry.engine.command.MessageHeaderEncoder;
-import dev.mulberry.engine.command.TimeZoneCommandEncoder;
-import dev.mulberry.engine.command.ValueRulesCommandEncoder;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.protocol.RiskRules;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
-import org.agrona.ExpandableArrayBuffer;
 
 /** The part of {@link ShardControlService} that brings the value rules, the daily limits and their time zone into the engine. */
 final class RiskControlProposer {
     private static final long OFFSET_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Shard shard;
-    private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
-    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    private final RiskCommandWriter commands = new RiskCommandWriter();
 
     private long nextOffsetCheckNanos;
 
@@ -34,20 +28,16 @@ final class RiskControlProposer {
         for (int id = shard.getShardId(); id < data.getInstruments().size(); id += shardCount) {
             RiskRules rules = data.getRiskRules().getRules(id);
             if (!shard.getEngine().hasValueRules(id, rules.maxOrderValue(), rules.priceType())) {
-                proposeCommand(new ValueRulesCommandEncoder()
-                        .wrapAndApplyHeader(buffer, 0, header)
-                        .controlVersion(data.getVersion())
-                        .instrumentId(id)
-                        .maxOrderValue(rules.maxOrderValue())
-                        .priceType(rules.priceType().value())
-                        .limit());
+                proposeCommand(
+                        commands.writeValueRules(data.getVersion(), id, rules.maxOrderValue(), rules.priceType()));
             }
         }
         proposeUtcOffset(data);
         Allowances allowances = shard.getEngine().getAllowances();
         data.getDailyLimits().forEach((firmId, limit) -> {
             if (!limit.equals(allowances.getLimit(firmId))) {
-                proposeLimit(data.getVersion(), firmId, limit, shardCount);
+                proposeCommand(
+                        commands.writeDailyLimit(data.getVersion(), firmId, limit, shard.getShardId(), shardCount));
             }
         });
     }
@@ -72,28 +62,11 @@ final class RiskControlProposer {
                 .getOffset(Instant.EPOCH.plusNanos(wallNanos))
                 .getTotalSeconds();
         if (offsetSeconds != shard.getEngine().getAllowances().getDays().getUtcOffsetSeconds()) {
-            proposeCommand(new TimeZoneCommandEncoder()
-                    .wrapAndApplyHeader(buffer, 0, header)
-                    .controlVersion(data.getVersion())
-                    .utcOffsetSeconds(offsetSeconds)
-                    .limit());
+            proposeCommand(commands.writeTimeZone(data.getVersion(), offsetSeconds));
         }
     }
 
-    private void proposeLimit(long version, int firmId, DailyLimit limit, int shardCount) {
-        proposeCommand(new DailyLimitCommandEncoder()
-                .wrapAndApplyHeader(buffer, 0, header)
-                .controlVersion(version)
-                .firmId(firmId)
-                .maxValue(limit.maxValue())
-                .reductionTotal(limit.reductionTotal())
-                .active((short) (limit.active() ? 1 : 0))
-                .shardId((short) shard.getShardId())
-                .shardCount((short) shardCount)
-                .limit());
-    }
-
     private void proposeCommand(int length) {
-        shard.propose(buffer, 0, length);
+        shard.propose(commands.getBuffer(), 0, length);
     }
 }

@@ -2,15 +2,21 @@ package dev.mulberry.server.warmup;
 
 import dev.mulberry.engine.CommandWriter;
 import dev.mulberry.engine.EntryWriter;
+import dev.mulberry.engine.RiskCommandWriter;
 import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.engine.allowance.DailyLimit;
 import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.site.Sites;
+import dev.mulberry.protocol.PriceType;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
+import dev.mulberry.protocol.Values;
 import dev.mulberry.storage.RunningHash;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -29,6 +35,9 @@ final class EngineWarmUp {
     private static final int HOT_INSTRUMENT_ID = 0;
     private static final int DEALER_COUNT = 400;
     private static final int ACCOUNT_COUNT = 10_000;
+    private static final int CLIENT_FIRM_COUNT = 200;
+    private static final int FIRMS_PER_BLOCK = 20;
+    private static final int PROTECTION_INTERVAL_MILLIS = 1000;
     private static final int PRICE_LEVEL_COUNT = 5;
     private static final int MAX_POSTING_QUANTITY = 1000;
     private static final int MAX_ORDER_QUANTITY = 300;
@@ -53,6 +62,8 @@ final class EngineWarmUp {
         sites = IntStream.range(0, siteCount)
                 .mapToObj(site -> new Site(site, siteCount))
                 .toArray(Site[]::new);
+        // Site c has no venue controls, so that the compiler sees a venue without them too.
+        Arrays.stream(sites).limit(2).forEach(this::addControls);
         IntStream.range(0, POSTING_COUNT).forEach(this::addPost);
     }
 
@@ -68,6 +79,31 @@ final class EngineWarmUp {
             for (Site site : sites) {
                 site.shipEvents();
             }
+        }
+    }
+
+    /** Each account of a dealer is a firm, and blocks a twentieth of the client firms. No limit is ever reached. */
+    private void addControls(Site site) {
+        int[] firmIds = IntStream.range(0, ACCOUNT_COUNT)
+                .map(account -> 1 + (account < DEALER_COUNT ? account : DEALER_COUNT + account % CLIENT_FIRM_COUNT))
+                .toArray();
+        site.addCommand(commands.writeAccountFirms(0, ACCOUNT_COUNT, 0, firmIds));
+        for (int dealer = 0; dealer < DEALER_COUNT; dealer++) {
+            BitSet blockedFirmIds = new BitSet();
+            for (int client = dealer % FIRMS_PER_BLOCK; client < CLIENT_FIRM_COUNT; client += FIRMS_PER_BLOCK) {
+                blockedFirmIds.set(1 + DEALER_COUNT + client);
+            }
+            site.addCommand(commands.writeDealerRule(0, firmIds[dealer], /* blocksByDefault= */ false, blockedFirmIds));
+            site.addCommand(commands.writeQuoteProtection(0, dealer, Values.MAX_LIMIT, PROTECTION_INTERVAL_MILLIS));
+        }
+        RiskCommandWriter risk = new RiskCommandWriter();
+        DailyLimit limit = new DailyLimit(Values.MAX_LIMIT, 0, /* active= */ true);
+        for (int firmId = 1 + DEALER_COUNT; firmId <= DEALER_COUNT + CLIENT_FIRM_COUNT; firmId++) {
+            site.entry.appendCommand(risk.getBuffer(), 0, risk.writeDailyLimit(0, firmId, limit, 0, 1));
+        }
+        for (int id = 0; id < INSTRUMENT_COUNT; id++) {
+            site.entry.appendCommand(
+                    risk.getBuffer(), 0, risk.writeValueRules(0, id, Values.MAX_LIMIT, PriceType.PERCENT));
         }
     }
 

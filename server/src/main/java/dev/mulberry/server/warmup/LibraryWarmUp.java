@@ -5,6 +5,7 @@ import dev.mulberry.protocol.FrameWriterPool;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import org.HdrHistogram.SingleWriterRecorder;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.concurrent.ringbuffer.ManyToOneRingBuffer;
 import org.agrona.concurrent.ringbuffer.RingBufferDescriptor;
@@ -19,6 +20,7 @@ final class LibraryWarmUp {
         wrapAroundRing();
         contendForCounters();
         overflowWriterPool();
+        flipRecorder();
     }
 
     private static void wrapAroundRing() {
@@ -48,6 +50,17 @@ final class LibraryWarmUp {
         Thread otherThread = Thread.ofPlatform().start(incrementer);
         incrementer.run();
         otherThread.join();
+    }
+
+    /** Every loop records its timings, in another branch after each scrape of the metrics. */
+    private static void flipRecorder() {
+        SingleWriterRecorder recorder = new SingleWriterRecorder(2);
+        for (int count = 0; count < ITERATION_COUNT; count++) {
+            recorder.recordValue(1L << (count % 24));
+            if (count % 100 == 0) {
+                var _ = recorder.getIntervalHistogram();
+            }
+        }
     }
 
     private static void overflowWriterPool() {

@@ -32,6 +32,9 @@ public final class WarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
     private static final Duration INTERVAL = Duration.ofSeconds(1);
 
+    /** Each round first trades without venue controls, because the real venue may have none. */
+    private static final Duration UNCONTROLLED_DURATION = Duration.ofMillis(250);
+
     /**
      * Every interval has a failover, and one has a partition and its heal. Without them the first real one would run
      * interpreted, and discard the code of the order path. An early one leaves less to compile twice.
@@ -168,6 +171,8 @@ public final class WarmUp {
             cluster.startNodes(timeSource, round);
             traffic.openSessions(cluster::getClientAddresses);
             long previousReportCount = previousRound.get();
+            traffic.sendRequests(UNCONTROLLED_DURATION);
+            traffic.enableControls();
             int intervalCount = 0;
             do {
                 cluster.pauseNextNode();

@@ -14,10 +14,10 @@ import dev.mulberry.client.model.Request;
 import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.client.session.SessionOptions;
 import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.ClientReference;
 import dev.mulberry.protocol.ExecutionReportDecoder;
 import dev.mulberry.protocol.HistoryView;
 import dev.mulberry.protocol.Instrument;
-import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.TimeInForce;
 import dev.mulberry.server.config.ClusterConfiguration;
@@ -26,6 +26,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -35,6 +36,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Dealers and traders at every site, whose random requests reach every kind of answer. Used by one thread. */
 final class WarmUpTraffic implements AutoCloseable {
@@ -42,19 +44,19 @@ final class WarmUpTraffic implements AutoCloseable {
     private static final int DEALER_COUNT = 9;
     private static final int TRADER_COUNT = 150;
     private static final int MAX_POSTING_COUNT = 4000;
-    private static final long BASE_PRICE = Prices.parse("100");
-    private static final long PRICE_STEP = Prices.parse("0.01");
     private static final int PRICE_LEVEL_COUNT = 5;
     private static final int MAX_BURST_REQUESTS = 64;
     private static final long BURST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
     private static final int HISTORY_READ_COUNT = 6;
     private static final int TIMEOUT_SECONDS = 20;
+    private static final String PARTIES = "party ".repeat(40);
 
     private record Posting(int dealerIndex, int site, Post post) {}
 
     private final MulberryClient client;
     private final String secret;
     private final int siteCount;
+    private final List<AccountDefinition> accounts;
     private final SplittableRandom random = new SplittableRandom(1);
     private final AtomicLong reportCount = new AtomicLong();
     private final AtomicLong rejectionCount = new AtomicLong();
@@ -77,12 +79,16 @@ final class WarmUpTraffic implements AutoCloseable {
     /** A session for each dealer at each site. */
     private List<Session> dealers = List.of();
 
+    private @Nullable Session operatorSession;
     private long requestId;
 
     WarmUpTraffic(ClusterConfiguration configuration) throws IOException {
         client = MulberryClient.create(configuration.getAuthorityCertificateFile());
         siteCount = configuration.topology().getSiteCount();
         secret = configuration.readOperatorSecret();
+        accounts = IntStream.range(0, DEALER_COUNT + TRADER_COUNT)
+                .mapToObj(this::defineAccount)
+                .toList();
     }
 
     long getReportCount() {
@@ -93,14 +99,11 @@ final class WarmUpTraffic implements AutoCloseable {
     void openSessions(IntFunction<List<InetSocketAddress>> addressesBySite)
             throws ExecutionException, InterruptedException, TimeoutException {
         Session operator = awaitResult(client.connect(addressesBySite.apply(0), SessionOptions.of("operator", secret)));
+        operatorSession = operator;
         Administration administration = new Administration(operator);
         awaitResult(administration.loadInstruments(IntStream.range(0, INSTRUMENT_COUNT)
                 .mapToObj(index -> "BOND" + index)
                 .toList()));
-        List<AccountDefinition> accounts = IntStream.range(0, DEALER_COUNT + TRADER_COUNT)
-                .mapToObj(index -> new AccountDefinition(
-                        "account-" + index, index < DEALER_COUNT ? AccountRole.DEALER : AccountRole.TRADER, secret))
-                .toList();
         awaitResult(administration.loadAccounts(accounts));
         instruments = awaitResult(operator.listInstruments());
 
@@ -121,6 +124,14 @@ final class WarmUpTraffic implements AutoCloseable {
         }
         dealers = sessions.subList(0, dealerSessionCount);
         traders = sessions.subList(dealerSessionCount, sessions.size());
+    }
+
+    /** Turns on the {@link WarmUpControls}. */
+    void enableControls() throws ExecutionException, InterruptedException, TimeoutException {
+        awaitResult(WarmUpControls.loadControls(Objects.requireNonNull(operatorSession), instruments, accounts));
+        awaitResult(WarmUpControls.protectDealers(IntStream.range(0, DEALER_COUNT)
+                .mapToObj(index -> dealers.get(index * siteCount))
+                .toList()));
     }
 
     /** Sends bursts of random size. A burst is skipped while no answer arrives, so a slow machine is not flooded. */
@@ -153,6 +164,11 @@ final class WarmUpTraffic implements AutoCloseable {
         client.close();
     }
 
+    private AccountDefinition defineAccount(int index) {
+        AccountRole role = index < DEALER_COUNT ? AccountRole.DEALER : AccountRole.TRADER;
+        return new AccountDefinition("account-" + index, role, secret).withFirm(WarmUpControls.getFirm(role, index));
+    }
+
     private void sendRequest() {
         int kind = random.nextInt(100);
         if (kind == 0 && isChosen(20)) {
@@ -175,14 +191,15 @@ final class WarmUpTraffic implements AutoCloseable {
 
     private void sendPost() {
         Instrument instrument = pickInstrument();
-        long quantity = pickQuantity(2000);
+        long quantity = pickQuantity(instrument, 2000);
         Post post = random.nextBoolean()
                 ? Post.offer(++requestId, instrument, pickPrice(), quantity)
                 : Post.bid(++requestId, instrument, pickPrice(), quantity);
+        post = post.withClientReference(pickClientReference());
         Posting posting = new Posting(
                 random.nextInt(DEALER_COUNT),
                 random.nextInt(siteCount),
-                isChosen(10) ? post.withMinQuantity(pickQuantity(quantity)) : post);
+                isChosen(10) ? post.withMinQuantity(pickQuantity(instrument, quantity)) : post);
         dealers.get(posting.dealerIndex * siteCount + posting.site).send(posting.post);
         if (postings.isEmpty() || random.nextInt(MAX_POSTING_COUNT) >= postings.size()) {
             postings.add(posting);
@@ -201,22 +218,25 @@ final class WarmUpTraffic implements AutoCloseable {
                 .send(
                         isChosen(80)
                                 ? Amend.ofPrice(++requestId, posting.post, pickPrice())
-                                : Amend.ofQuantity(++requestId, posting.post, pickQuantity(2000)));
+                                : Amend.ofQuantity(
+                                        ++requestId, posting.post, pickQuantity(posting.post.instrument(), 2000)));
     }
 
     private void sendOrder() {
         // Most demand is at one site, which changes, so that quota runs short and moves.
         int site = isChosen(50) ? (int) (requestId / 5000 % siteCount) : random.nextInt(siteCount);
         Session trader = traders.get(random.nextInt(TRADER_COUNT / siteCount) * siteCount + site);
-        long quantity = pickQuantity(isChosen(10) ? 2000 : 100);
+        Instrument instrument = pickInstrument();
+        long quantity = pickQuantity(instrument, isChosen(10) ? 2000 : 100);
         // A generated id has a sender tag, which takes other branches from the gateway to the event's encoding.
         long orderId = isChosen(50) ? trader.nextRequestId() : ++requestId;
-        Order order = isChosen(70)
-                ? Order.buy(orderId, pickInstrument(), pickPrice(), quantity)
-                : Order.sell(orderId, pickInstrument(), pickPrice(), quantity);
+        Order terms = isChosen(70)
+                ? Order.buy(orderId, instrument, pickPrice(), quantity)
+                : Order.sell(orderId, instrument, pickPrice(), quantity);
+        Order order = terms.withClientReference(pickClientReference());
         switch (random.nextInt(25)) {
             case 0 -> trader.send(order.withTimeInForce(TimeInForce.FOK));
-            case 1 -> trader.send(order.withMinQuantity(pickQuantity(quantity)));
+            case 1 -> trader.send(order.withMinQuantity(pickQuantity(instrument, quantity)));
             case 2 -> trader.send(order.withQuotaWait(Duration.ofMillis(random.nextInt(3))));
             case 3 -> {
                 trader.send(order.withTimeInForce(TimeInForce.DAY));
@@ -234,15 +254,30 @@ final class WarmUpTraffic implements AutoCloseable {
     }
 
     private Instrument pickInstrument() {
-        return instruments.get((int) pickQuantity(INSTRUMENT_COUNT) - 1);
+        return instruments.get((int) pickLogUniform(INSTRUMENT_COUNT) - 1);
     }
 
+    /** One price in 500 is outside the price band. */
     private long pickPrice() {
-        return BASE_PRICE + PRICE_STEP * random.nextInt(PRICE_LEVEL_COUNT);
+        return random.nextInt(500) == 0
+                ? 2 * WarmUpControls.REFERENCE_PRICE
+                : WarmUpControls.REFERENCE_PRICE + WarmUpControls.TICK_SIZE * random.nextInt(PRICE_LEVEL_COUNT);
+    }
+
+    /** The longest references exceed the initial size of a gateway's command buffers. */
+    private ClientReference pickClientReference() {
+        return isChosen(50)
+                ? ClientReference.NONE
+                : new ClientReference(
+                        Long.toString(random.nextLong()), isChosen(10) ? "portfolio" : "", isChosen(1) ? PARTIES : "");
+    }
+
+    private long pickQuantity(Instrument instrument, long maximum) {
+        return WarmUpControls.roundUpToLot(instrument, pickLogUniform(maximum));
     }
 
     /** Returns a number from 1 to {@code maximum} whose logarithm is uniform. */
-    private long pickQuantity(long maximum) {
+    private long pickLogUniform(long maximum) {
         return (long) Math.pow((double) maximum, random.nextDouble());
     }
 

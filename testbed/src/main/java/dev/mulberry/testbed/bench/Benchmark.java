@@ -38,7 +38,6 @@ public record Benchmark(
     private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
     private static final Duration WARM_UP_DURATION = Duration.ofSeconds(5);
     private static final int WARM_UP_ORDERS_PER_SECOND = 10_000;
-    private static final LoadOptions WARM_UP_LOAD = LoadOptions.createDefault("warm-up");
 
     /** Marks a cluster directory as disposable, so that an output directory never overwrites a user's own cluster. */
     private static final String MARKER_FILE_NAME = "created-by-bench";
@@ -104,7 +103,7 @@ public record Benchmark(
         try (LocalCluster cluster = LocalCluster.start(options)) {
             cluster.waitUntilReady(START_TIMEOUT);
             LocalTarget target = new LocalTarget(cluster, options, FaultSchedule.EMPTY, console);
-            LoadRun.recordRun(target, Schedule.generate(workload), WARM_UP_LOAD, _ -> {})
+            LoadRun.recordRun(target, Schedule.generate(workload), load.toWarmUpOptions(), _ -> {})
                     .close();
         }
         IoUtil.delete(options.directory().toFile(), /* ignoreFailures= */ false);

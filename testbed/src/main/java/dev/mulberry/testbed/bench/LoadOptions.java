@@ -38,4 +38,9 @@ public record LoadOptions(
     public static LoadOptions createDefault(String title) {
         return new LoadOptions(title, GeneratorPartition.ALL, null, 0, false, true, true, false, Map.of());
     }
+
+    /** Returns the options of the generator's warm-up, which must send the same kinds of requests. */
+    LoadOptions toWarmUpOptions() {
+        return new LoadOptions("warm-up", GeneratorPartition.ALL, null, 0, false, true, true, venueControls, Map.of());
+    }
 }

@@ -28,6 +28,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class CommandLogBenchmark {
     private static final int REPLICA_COUNT = 3;
     private static final int FOLLOWER_ROUND_MILLIS = 50;
+    private static final int REPORT_INTERVAL_MILLIS = 500;
     private static final int LONGS_PER_CACHE_LINE = 8;
     private static final int SHARD_OFFSET = 4;
     private static final int LENGTH_OFFSET = 8;
@@ -61,6 +62,8 @@ final class CommandLogBenchmark {
 
     private void runRound() {
         long requestCount = log.getLong();
+        long reportedNanos = 0;
+        System.out.printf("CPU ms in each %d ms: ", REPORT_INTERVAL_MILLIS);
         int endMillis = Integer.MAX_VALUE;
         for (int nowMillis = log.getInt(log.position()); nowMillis <= endMillis; nowMillis++) {
             while (log.hasRemaining() && log.getInt(log.position()) == nowMillis) {
@@ -73,6 +76,10 @@ final class CommandLogBenchmark {
                 cpuNanos = 0;
                 entryNanos.reset();
             }
+            if (nowMillis > 0 && nowMillis % REPORT_INTERVAL_MILLIS == 0) {
+                System.out.printf("%d ", (cpuNanos - reportedNanos) / 1_000_000);
+                reportedNanos = cpuNanos;
+            }
             if (nowMillis >= 0) {
                 evictCaches();
             }
@@ -80,7 +87,7 @@ final class CommandLogBenchmark {
             applyDueEntries();
         }
         System.out.printf(
-                "%d ns/request; %d entries, p99 %d us, p99.99 %d us; %d postings; digest %016x%n",
+                "%n%d ns/request; %d entries, p99 %d us, p99.99 %d us; %d postings; digest %016x%n",
                 cpuNanos / requestCount,
                 entryNanos.getTotalCount(),
                 entryNanos.getValueAtPercentile(99) / 1000,

@@ -14,6 +14,7 @@ import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.storage.RunningHash;
+import dev.mulberry.testbed.market.Action;
 import dev.mulberry.testbed.market.Request;
 import dev.mulberry.testbed.market.Terms;
 import java.util.ArrayDeque;
@@ -59,6 +60,7 @@ final class ShardReplay {
     private int rulesVersion = EntryWriter.MAX_RULES_VERSION;
     private PolicySettings policy = PolicySettings.DEFAULT;
     private int priceProtectionBps = Protocol.DEFAULT_PRICE_PROTECTION_BPS;
+    private boolean hasClientOrderIds;
     private long cutMillis = Long.MAX_VALUE;
     private long nowMillis = -SET_UP_MILLIS;
 
@@ -78,6 +80,11 @@ final class ShardReplay {
 
     void setPriceProtectionBps(int priceProtectionBps) {
         this.priceProtectionBps = priceProtectionBps;
+    }
+
+    void enableControls(ControlledVenue venue, int shard) {
+        sites.forEach(site -> venue.appendControls(site.entry, shard));
+        hasClientOrderIds = true;
     }
 
     /** Cuts site c off from {@code cutMillis} to the end of the run. */
@@ -133,6 +140,14 @@ final class ShardReplay {
     }
 
     private int writeCommand(Request request) {
+        int length = writeTerms(request);
+        Action action = request.terms().action();
+        return hasClientOrderIds && (action == Action.POST || action == Action.ORDER)
+                ? ControlledVenue.appendClientOrderId(commands, length, request.requestId())
+                : length;
+    }
+
+    private int writeTerms(Request request) {
         Terms terms = request.terms();
         return switch (terms.action()) {
             case POST ->

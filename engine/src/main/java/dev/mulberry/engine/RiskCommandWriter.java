@@ -1,0 +1,53 @@
+package dev.mulberry.engine;
+
+import dev.mulberry.engine.allowance.DailyLimit;
+import dev.mulberry.engine.command.DailyLimitCommandEncoder;
+import dev.mulberry.engine.command.MessageHeaderEncoder;
+import dev.mulberry.engine.command.TimeZoneCommandEncoder;
+import dev.mulberry.engine.command.ValueRulesCommandEncoder;
+import dev.mulberry.protocol.PriceType;
+import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.MutableDirectBuffer;
+
+/** Encodes the control commands that {@link RiskCommands} applies. Each method overwrites the buffer, and returns the command's length. */
+public final class RiskCommandWriter {
+    private final MutableDirectBuffer buffer = new ExpandableArrayBuffer();
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+
+    public DirectBuffer getBuffer() {
+        return buffer;
+    }
+
+    public int writeValueRules(long controlVersion, int instrumentId, long maxOrderValue, PriceType priceType) {
+        return new ValueRulesCommandEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .controlVersion(controlVersion)
+                .instrumentId(instrumentId)
+                .maxOrderValue(maxOrderValue)
+                .priceType(priceType.value())
+                .limit();
+    }
+
+    public int writeTimeZone(long controlVersion, int utcOffsetSeconds) {
+        return new TimeZoneCommandEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .controlVersion(controlVersion)
+                .utcOffsetSeconds(utcOffsetSeconds)
+                .limit();
+    }
+
+    /** {@code shardId} is that of the shard which applies the command. */
+    public int writeDailyLimit(long controlVersion, int firmId, DailyLimit limit, int shardId, int shardCount) {
+        return new DailyLimitCommandEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .controlVersion(controlVersion)
+                .firmId(firmId)
+                .maxValue(limit.maxValue())
+                .reductionTotal(limit.reductionTotal())
+                .active((short) (limit.active() ? 1 : 0))
+                .shardId((short) shardId)
+                .shardCount((short) shardCount)
+                .limit();
+    }
+}
