@@ -2,6 +2,7 @@ package dev.mulberry.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.cli.records.AccessRecords;
 import dev.mulberry.testbed.cluster.Fault;
 import dev.mulberry.testbed.cluster.LocalCluster;
 import dev.mulberry.testbed.cluster.LocalClusterOptions;

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.mulberry.cli.base.SiteSelection;
 import dev.mulberry.cli.export.ShardRange;
+import dev.mulberry.cli.reference.ReferenceFiles;
 import dev.mulberry.server.config.NodeAddresses;
 import dev.mulberry.testbed.cluster.LocalCluster;
 import dev.mulberry.testbed.cluster.LocalClusterOptions;

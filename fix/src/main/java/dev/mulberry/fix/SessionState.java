@@ -1,9 +1,9 @@
 package dev.mulberry.fix;
 
 import dev.mulberry.fix.order.OrderStore;
-import dev.mulberry.fix.order.ReportCursor;
-import dev.mulberry.fix.order.RestoreGuard;
 import dev.mulberry.fix.recovery.DisconnectTimer;
+import dev.mulberry.fix.recovery.ReportCursor;
+import dev.mulberry.fix.recovery.RestoreGuard;
 import dev.mulberry.fix.session.MessageStore;
 import dev.mulberry.fix.session.SessionId;
 import dev.mulberry.fix.store.SessionProperties;

@@ -4,7 +4,7 @@ import static dev.mulberry.fix.FixVenue.PASSWORD_FIELD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.session.ResumeToken;
-import dev.mulberry.fix.order.ReportCursor;
+import dev.mulberry.fix.recovery.ReportCursor;
 import dev.mulberry.fix.session.SessionId;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.testbed.cluster.Fault;

@@ -7,6 +7,7 @@ import dev.mulberry.fix.loop.PagedTask;
 import dev.mulberry.fix.loop.StepQueue;
 import dev.mulberry.fix.message.InboundMessage;
 import dev.mulberry.fix.message.OutboundMessage;
+import dev.mulberry.fix.recovery.RestoreGuard;
 import dev.mulberry.protocol.Reason;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;

@@ -2,6 +2,7 @@ package dev.mulberry.fix.order;
 
 import dev.mulberry.fix.loop.PagedTask;
 import dev.mulberry.fix.message.RequestRefusal;
+import dev.mulberry.fix.recovery.RestoreGuard;
 import dev.mulberry.fix.store.Database;
 import dev.mulberry.fix.store.JsonObject;
 import dev.mulberry.fix.store.RecentRows;
@@ -21,7 +22,7 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One FIX session's requests and orders. Only the latest changes are in memory. */
-public final class OrderStore {
+public final class OrderStore implements RestoreGuard.RequestLog {
     static final Duration RETENTION = Duration.ofDays(7);
 
     /** The JSON field with the time of an ended order's last change. Only {@link Statement#DELETE_EXPIRED_ORDERS} reads it. */
@@ -102,6 +103,11 @@ public final class OrderStore {
         return findRequestRow(requestId).map(RequestRow::request);
     }
 
+    @Override
+    public boolean containsRequest(long requestId) {
+        return findRequestRow(requestId).isPresent();
+    }
+
     Optional<FixRequest> findRequest(String clOrdId) {
         if (!isClOrdIdUsed(clOrdId)) {
             return Optional.empty();
@@ -133,7 +139,8 @@ public final class OrderStore {
     }
 
     /** Returns the highest id of any request or order. */
-    long getLastRequestId() {
+    @Override
+    public long getLastRequestId() {
         return lastRequestId;
     }
 

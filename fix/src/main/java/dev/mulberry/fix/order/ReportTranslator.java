@@ -9,6 +9,7 @@ import dev.mulberry.fix.message.OutboundMessage;
 import dev.mulberry.fix.message.RequestRefusal;
 import dev.mulberry.fix.order.FixOrder.State;
 import dev.mulberry.fix.order.FixRequest.Kind;
+import dev.mulberry.fix.recovery.RestoreGuard;
 import dev.mulberry.protocol.AccountRoles;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.LogPosition;

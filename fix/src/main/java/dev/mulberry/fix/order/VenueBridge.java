@@ -13,6 +13,7 @@ import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.client.session.SessionOptions;
 import dev.mulberry.fix.loop.PagedTask;
 import dev.mulberry.fix.loop.StepQueue;
+import dev.mulberry.fix.recovery.ReportCursor;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Reason;
 import java.net.InetSocketAddress;

@@ -1,2 +1,2 @@
-/** What a session needs across its connections. */
+/** What a session needs to resume after a lost connection or a restore of the gateway's directory. */
 package dev.mulberry.fix.recovery;

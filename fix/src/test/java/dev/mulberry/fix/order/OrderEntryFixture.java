@@ -18,6 +18,7 @@ import dev.mulberry.fix.loop.PagedTasks;
 import dev.mulberry.fix.loop.StepQueue;
 import dev.mulberry.fix.message.FixText;
 import dev.mulberry.fix.message.InboundMessage;
+import dev.mulberry.fix.recovery.RestoreGuard;
 import dev.mulberry.fix.store.SessionProperties;
 import dev.mulberry.fix.store.Store;
 import dev.mulberry.protocol.AccountRole;

@@ -6,6 +6,7 @@ import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.session.ResumeToken;
 import dev.mulberry.fix.loop.PagedTasks;
+import dev.mulberry.fix.recovery.ReportCursor;
 import dev.mulberry.fix.session.MessageStore;
 import dev.mulberry.fix.session.SessionId;
 import dev.mulberry.fix.store.SessionProperties;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.fix.loop.PagedTasks;
+import dev.mulberry.fix.recovery.ReportCursor;
 import dev.mulberry.fix.session.MessageStore;
 import dev.mulberry.fix.session.SessionId;
 import dev.mulberry.fix.store.SessionProperties;

@@ -7,6 +7,7 @@ import dev.mulberry.client.model.Report;
 import dev.mulberry.fix.loop.PagedTasks;
 import dev.mulberry.fix.message.OutboundMessage;
 import dev.mulberry.fix.order.FixOrder.State;
+import dev.mulberry.fix.recovery.RestoreGuard;
 import dev.mulberry.fix.store.SessionProperties;
 import dev.mulberry.fix.store.Store;
 import dev.mulberry.protocol.ExecutionReportDecoder;

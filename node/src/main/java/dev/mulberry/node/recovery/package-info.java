@@ -1,2 +1,5 @@
-/** The evidence that a node's disk is no old copy, and the advice to an operator when a group lacks it. */
+/**
+ * Keeps an old copy of a data directory, a directory of another cluster or incarnation of the site, and a second process
+ * of one node out of a Raft group.
+ */
 package dev.mulberry.node.recovery;

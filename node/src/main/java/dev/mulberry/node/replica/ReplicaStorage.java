@@ -1,8 +1,8 @@
 package dev.mulberry.node.replica;
 
-import dev.mulberry.node.identity.SiteIdentity;
-import dev.mulberry.node.identity.SiteIdentityFile;
 import dev.mulberry.node.recovery.ContinuityRecord;
+import dev.mulberry.node.recovery.SiteIdentity;
+import dev.mulberry.node.recovery.SiteIdentityFile;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.raft.RaftGroup;

@@ -1,6 +1,6 @@
 package dev.mulberry.server.network;
 
-import dev.mulberry.node.identity.GenerationTable;
+import dev.mulberry.node.recovery.GenerationTable;
 import dev.mulberry.node.runtime.NodeId;
 import io.netty.buffer.ByteBuf;
 import java.net.ProtocolException;

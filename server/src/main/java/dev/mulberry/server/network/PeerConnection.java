@@ -1,7 +1,7 @@
 package dev.mulberry.server.network;
 
-import dev.mulberry.node.identity.GenerationTable;
-import dev.mulberry.node.identity.ProcessFence;
+import dev.mulberry.node.recovery.GenerationTable;
+import dev.mulberry.node.recovery.ProcessFence;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.server.loop.LoopCounts;
 import io.netty.buffer.ByteBufUtil;

@@ -2,7 +2,7 @@ package dev.mulberry.server.network;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
-import dev.mulberry.node.identity.GenerationTable;
+import dev.mulberry.node.recovery.GenerationTable;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Transport;
 import io.netty.buffer.Unpooled;

@@ -1,6 +1,6 @@
 package dev.mulberry.server.network;
 
-import dev.mulberry.node.identity.PeerAdmission;
+import dev.mulberry.node.recovery.PeerAdmission;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Counters;
 import dev.mulberry.node.runtime.NodeId;

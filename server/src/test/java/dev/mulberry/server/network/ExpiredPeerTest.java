@@ -2,7 +2,7 @@ package dev.mulberry.server.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mulberry.node.identity.SiteIdentity;
+import dev.mulberry.node.recovery.SiteIdentity;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.server.TestClusters;
 import dev.mulberry.server.config.ClusterConfiguration;

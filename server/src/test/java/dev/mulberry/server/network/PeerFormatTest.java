@@ -3,9 +3,9 @@ package dev.mulberry.server.network;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.mulberry.node.identity.GenerationTable;
-import dev.mulberry.node.identity.PeerIdentity;
-import dev.mulberry.node.identity.SiteIdentity;
+import dev.mulberry.node.recovery.GenerationTable;
+import dev.mulberry.node.recovery.PeerIdentity;
+import dev.mulberry.node.recovery.SiteIdentity;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Transport;
 import dev.mulberry.server.loop.LoopCounts;

@@ -2,7 +2,7 @@ package dev.mulberry.simulator.runtime;
 
 import dev.mulberry.engine.state.NativeHeap;
 import dev.mulberry.node.NodeConfig;
-import dev.mulberry.node.identity.SiteIdentity;
+import dev.mulberry.node.recovery.SiteIdentity;
 import dev.mulberry.node.reference.SecretHash;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.Topology;

@@ -1,7 +1,7 @@
 package dev.mulberry.simulator.runtime;
 
-import dev.mulberry.node.identity.PeerIdentity;
-import dev.mulberry.node.identity.SiteIdentity;
+import dev.mulberry.node.recovery.PeerIdentity;
+import dev.mulberry.node.recovery.SiteIdentity;
 import dev.mulberry.node.replica.codec.HistoryDataDecoder;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.MessageHeaders;

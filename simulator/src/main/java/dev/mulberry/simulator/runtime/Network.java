@@ -1,8 +1,8 @@
 package dev.mulberry.simulator.runtime;
 
-import dev.mulberry.node.identity.GenerationTable;
-import dev.mulberry.node.identity.PeerIdentity;
-import dev.mulberry.node.identity.SiteIdentity;
+import dev.mulberry.node.recovery.GenerationTable;
+import dev.mulberry.node.recovery.PeerIdentity;
+import dev.mulberry.node.recovery.SiteIdentity;
 import dev.mulberry.node.runtime.Address;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -5,7 +5,7 @@ import dev.mulberry.clock.TimeEstimate;
 import dev.mulberry.node.Node;
 import dev.mulberry.node.NodeConfig;
 import dev.mulberry.node.NodeRuntime;
-import dev.mulberry.node.identity.SiteIdentity;
+import dev.mulberry.node.recovery.SiteIdentity;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.LoopRole;
 import dev.mulberry.node.runtime.NodeId;

@@ -19,7 +19,7 @@ import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.backup.BackupVerifier;
 import dev.mulberry.node.backup.Manifest;
 import dev.mulberry.node.backup.ShardExecutor;
-import dev.mulberry.node.identity.SiteIdentity;
+import dev.mulberry.node.recovery.SiteIdentity;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Reason;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.node.control.RulesVersionFile;
-import dev.mulberry.node.identity.SiteIdentity;
+import dev.mulberry.node.recovery.SiteIdentity;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Fault;

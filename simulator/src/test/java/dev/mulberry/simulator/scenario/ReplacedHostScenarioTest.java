@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.mulberry.client.session.MovePolicy;
 import dev.mulberry.client.session.Queries;
 import dev.mulberry.node.Node;
-import dev.mulberry.node.identity.SiteIdentity;
+import dev.mulberry.node.recovery.SiteIdentity;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shipping.codec.EventBatchDecoder;
 import dev.mulberry.simulator.runtime.Fault;

@@ -2,7 +2,7 @@ package dev.mulberry.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mulberry.node.identity.SiteIdentity;
+import dev.mulberry.node.recovery.SiteIdentity;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.SimulatedNode;

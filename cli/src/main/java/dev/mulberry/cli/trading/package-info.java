@@ -1,0 +1,2 @@
+/** Commands that send requests or show a book. */
+package dev.mulberry.cli.trading;
