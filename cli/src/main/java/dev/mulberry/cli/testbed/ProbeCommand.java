@@ -29,10 +29,13 @@ public final class ProbeCommand implements Callable<Integer> {
     @Option(names = "--busy-percent", paramLabel = "N", description = "The load of each loop. Default: 70.")
     private int busyPercent = 70;
 
+    @Option(names = "--log-mib", paramLabel = "N", description = "The size of each of nine logs. Default: 1024.")
+    private int logMebibytes = 1024;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         System.out.println(
-                new HostProbe(duration, busyPercent).measureHost(directory).formatSummary());
+                new HostProbe(duration, busyPercent, logMebibytes).measureHost(directory).formatSummary());
         return ExitCode.OK;
     }
 }

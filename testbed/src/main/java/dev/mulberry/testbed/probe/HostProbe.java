@@ -32,7 +32,8 @@ public final class HostProbe {
     private static final long TICK_NANOS = 400_000;
     private static final long MIN_GAP_NANOS = 50_000;
     private static final int WRITE_BYTES = 12 << 10;
-    private static final int FILE_BYTES = 1024 * WRITE_BYTES;
+    private static final int MEBIBYTE = 1 << 20;
+    private static final int MAX_LOG_MEBIBYTES = 4096;
 
     /** Threads start and code is compiled during this time, which is not measured. */
     private static final long WARM_UP_NANOS = 1_000_000_000;
@@ -41,13 +42,17 @@ public final class HostProbe {
 
     private final long runNanos;
     private final long busyNanos;
+    private final long fileBytes;
     private final int loopCount;
     private final List<Integer> cpus = InterruptCpu.removeInterruptCpu(CpuAffinity.getCurrentCpus());
     private final CyclicBarrier start;
     private long startNanos;
 
-    /** Each loop is busy for {@code busyPercent} of every tick, and sleeps for the rest. */
-    public HostProbe(Duration duration, int busyPercent) {
+    /**
+     * Each loop is busy for {@code busyPercent} of every tick, and sleeps for the rest. Each log overwrites a file of
+     * {@code logMebibytes} in rotation. The size matters on a virtual disk whose host caches writes.
+     */
+    public HostProbe(Duration duration, int busyPercent, int logMebibytes) {
         if (!duration.isPositive() || duration.compareTo(MAX_DURATION) > 0) {
             throw new IllegalArgumentException("duration must be above 0 and at most " + MAX_DURATION.toSeconds()
                     + " s, but is " + duration.toMillis() + " ms");
@@ -55,6 +60,11 @@ public final class HostProbe {
         if (busyPercent < 0 || busyPercent > 100) {
             throw new IllegalArgumentException("busy-percent must be from 0 to 100, but is " + busyPercent);
         }
+        if (logMebibytes < 1 || logMebibytes > MAX_LOG_MEBIBYTES) {
+            throw new IllegalArgumentException(
+                    "log-mib must be from 1 to " + MAX_LOG_MEBIBYTES + ", but is " + logMebibytes);
+        }
+        fileBytes = (long) logMebibytes * MEBIBYTE;
         runNanos = WARM_UP_NANOS + duration.toNanos();
         busyNanos = TICK_NANOS * busyPercent / 100;
         int cpuCount = cpus.isEmpty() ? Runtime.getRuntime().availableProcessors() : cpus.size();
@@ -62,7 +72,7 @@ public final class HostProbe {
         start = new CyclicBarrier(loopCount + LOG_COUNT, () -> startNanos = System.nanoTime());
     }
 
-    /** Writes 108 MiB of temporary files in {@code parentDirectory}, and deletes them. Call once. */
+    /** Writes nine temporary logs in {@code parentDirectory}, and deletes them. Call once. */
     public ProbeResult measureHost(Path parentDirectory) throws IOException, InterruptedException {
         Path directory = Files.createTempDirectory(Files.createDirectories(parentDirectory), "probe");
         try (ExecutorService executor = Executors.newCachedThreadPool()) {
@@ -93,9 +103,12 @@ public final class HostProbe {
     }
 
     /** Allocates the blocks, so that the measured writes change no metadata. */
-    private static String createFile(FileSystem fileSystem, String name) throws IOException {
+    private String createFile(FileSystem fileSystem, String name) throws IOException {
         try (StorageFile file = fileSystem.open(name, FileSystem.OpenMode.DIRECT)) {
-            file.write(0, new byte[FILE_BYTES], 0, FILE_BYTES);
+            byte[] zeros = new byte[MEBIBYTE];
+            for (long position = 0; position < fileBytes; position += MEBIBYTE) {
+                file.write(position, zeros, 0, MEBIBYTE);
+            }
             file.sync();
         }
         return name;
@@ -133,7 +146,7 @@ public final class HostProbe {
                 file.write(position, bytes, 0, WRITE_BYTES);
                 file.sync();
                 writes.addInterval(writeNanos, System.nanoTime());
-                position = (position + WRITE_BYTES) % FILE_BYTES;
+                position = (position + WRITE_BYTES) % (fileBytes - fileBytes % WRITE_BYTES);
                 while ((nowNanos = System.nanoTime()) < writeNanos + TICK_NANOS) {
                     LockSupport.parkNanos(writeNanos + TICK_NANOS - nowNanos);
                 }

@@ -29,7 +29,7 @@ class HostProbeTest {
 
     @Test
     void measuresThisHostAndDeletesItsFiles(@TempDir Path directory) throws IOException, InterruptedException {
-        ProbeResult result = new HostProbe(Duration.ofMillis(200), 10).measureHost(directory);
+        ProbeResult result = new HostProbe(Duration.ofMillis(200), 10, 1).measureHost(directory);
 
         assertThat(result.formatSummary()).contains("9 logs").doesNotContain("with disk p50 0.00");
         assertThat(directory).isEmptyDirectory();
@@ -38,10 +38,13 @@ class HostProbeTest {
     @Test
     void refusesValuesOutsideTheLimits() {
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> new HostProbe(Duration.ofHours(1), 50))
+                .isThrownBy(() -> new HostProbe(Duration.ofSeconds(1), 50, 0))
+                .withMessageContaining("log-mib");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> new HostProbe(Duration.ofHours(1), 50, 1))
                 .withMessageContaining("at most 120 s");
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> new HostProbe(Duration.ofSeconds(1), 101))
+                .isThrownBy(() -> new HostProbe(Duration.ofSeconds(1), 101, 1))
                 .withMessageContaining("busy-percent");
     }
 
