@@ -6,8 +6,8 @@
 
 **Cause.** The logger wrote to standard error on the calling thread, under one lock.
 
-**Fix.** In a node and in the FIX gateway, standard error is a 1 MiB buffer that its own thread writes. An exit waits at most 500 ms for it.
+**Fix.** In a node and in the FIX gateway, Logback's asynchronous appender queues 4,096 messages, which its own thread writes. An exit waits at most 500 ms for it.
 
-**Test.** `AsyncLogStreamTest`.
+**Test.** `BlockedLogTest`, `NonBlockingAppenderTest`.
 
-**Cost.** Lines beyond the buffer are dropped, and the log says how many bytes. SIGKILL can lose the last lines.
+**Cost.** Messages beyond the queue are dropped, and the log says how many. Output that bypasses the logger still waits. SIGKILL can lose the last lines.

@@ -1,5 +1,6 @@
 package dev.mulberry.audit;
 
+import ch.qos.logback.classic.Level;
 import dev.mulberry.audit.record.Incidents.Retirement;
 import dev.mulberry.audit.recorder.Recorder;
 import dev.mulberry.audit.recorder.RetentionRecorder;
@@ -8,6 +9,7 @@ import dev.mulberry.client.model.AccountDefinition;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.server.JavaCommand;
 import dev.mulberry.server.config.ClusterConfiguration;
+import dev.mulberry.server.log.ProcessLog;
 import dev.mulberry.testbed.cluster.LocalCluster;
 import dev.mulberry.testbed.cluster.LocalClusterOptions;
 import dev.mulberry.testbed.schedule.FaultSchedule;
@@ -138,6 +140,7 @@ public final class AuditCommand implements Callable<Integer> {
 
     /** Returns the exit status. */
     public static int runCommand(String[] arguments) {
+        ProcessLog.setLevel("quickfixj", Level.WARN);
         return new CommandLine(new AuditCommand())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .execute(arguments);

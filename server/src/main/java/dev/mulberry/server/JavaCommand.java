@@ -1,6 +1,5 @@
 package dev.mulberry.server;
 
-import dev.mulberry.server.warmup.FilteringLogProvider;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,13 +23,12 @@ public final class JavaCommand {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
                 "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow",
-                "-Dslf4j.provider=" + FilteringLogProvider.class.getName(),
-                "-Dslf4j.internal.verbosity=WARN",
-                "-Dorg.slf4j.simpleLogger.showDateTime=true",
-                "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
-                "-Dorg.slf4j.simpleLogger.showShortLogName=true",
-                "-Dorg.slf4j.simpleLogger.defaultLogLevel=info"));
+                "--sun-misc-unsafe-memory-access=allow"));
+        if (!classPath.equals(getCurrentClassPath())) {
+            // Releases up to 0.6.0 use slf4j-simple, which otherwise logs no time.
+            command.add("-Dorg.slf4j.simpleLogger.showDateTime=true");
+            command.add("-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
+        }
         command.addAll(jvmOptions);
         command.addAll(List.of("-cp", classPath, mainClass.getName()));
         command.addAll(arguments);

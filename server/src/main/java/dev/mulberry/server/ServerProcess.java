@@ -21,6 +21,7 @@ import dev.mulberry.server.config.NodeConfiguration;
 import dev.mulberry.server.continuity.RecordFile;
 import dev.mulberry.server.continuity.RuntimeDirectory;
 import dev.mulberry.server.deployment.NativeLibraries;
+import dev.mulberry.server.log.ProcessLog;
 import dev.mulberry.server.loop.StallDetector;
 import dev.mulberry.server.monitoring.LoadLogger;
 import dev.mulberry.server.monitoring.MonitoringServer;
@@ -112,7 +113,7 @@ public final class ServerProcess {
      * may block on the log's output.
      */
     public static void exitOnUncaughtException() {
-        AsyncLogStream.wrapStandardError();
+        ProcessLog.startAsyncOutput();
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> exitOnFailure(failure));
     }
 
@@ -351,6 +352,7 @@ public final class ServerProcess {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+        ProcessLog.stopAsyncOutput();
     }
 
     private static void handOverLeaderships(Node node) {
@@ -369,7 +371,7 @@ public final class ServerProcess {
             LOGGER.atError()
                     .setCause(misconfigured ? null : failure)
                     .log("stopping the node: {}", failure.getMessage());
-            AsyncLogStream.drainStandardError();
+            ProcessLog.stopAsyncOutput();
         } finally {
             Runtime.getRuntime().halt(misconfigured ? CONFIGURATION_EXIT_STATUS : FAILURE_EXIT_STATUS);
         }

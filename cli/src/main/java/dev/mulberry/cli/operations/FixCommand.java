@@ -1,15 +1,16 @@
 package dev.mulberry.cli.operations;
 
+import dev.mulberry.cli.base.ErrorMessages;
 import dev.mulberry.cli.base.SiteSelection;
 import dev.mulberry.fix.FixGateway;
 import dev.mulberry.fix.FixSettings;
 import dev.mulberry.fix.order.FieldRules;
 import dev.mulberry.fix.session.DailyReset;
 import dev.mulberry.fix.store.SqliteLibrary;
-import dev.mulberry.server.AsyncLogStream;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.ScheduleFile;
 import dev.mulberry.server.deployment.NativeLibraries;
+import dev.mulberry.server.log.ProcessLog;
 import dev.mulberry.server.monitoring.MonitoringServer;
 import dev.mulberry.storage.file.DurableFiles;
 import java.io.IOException;
@@ -17,8 +18,11 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Currency;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -115,7 +119,8 @@ public final class FixCommand implements Callable<Integer> {
                 Duration.ofMillis(cancelOnDisconnectMillis),
                 new FieldRules(priceUnit, currency),
                 dailyReset);
-        AsyncLogStream.wrapStandardError();
+        ProcessLog.startAsyncOutput();
+        Runtime.getRuntime().addShutdownHook(new Thread(ProcessLog::stopAsyncOutput, "log-flush"));
         try (FixGateway gateway = FixGateway.start(settings);
                 MonitoringServer monitoring = metricsPort == null
                         ? null
@@ -126,6 +131,11 @@ public final class FixCommand implements Callable<Integer> {
             System.out.println("Accepting FIX 4.4 over TLS on " + host + ":"
                     + gateway.getListenAddress().getPort());
             gateway.awaitFailure();
+        } catch (CompletionException e) {
+            // Printing the error would prevent the exit while standard error is blocked.
+            Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+            LoggerFactory.getLogger(FixCommand.class)
+                    .error("stopping the gateway: {}", ErrorMessages.describeError(cause), cause);
         }
         return ExitCode.SOFTWARE;
     }

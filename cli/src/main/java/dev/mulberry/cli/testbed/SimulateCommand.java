@@ -1,5 +1,7 @@
 package dev.mulberry.cli.testbed;
 
+import ch.qos.logback.classic.Level;
+import dev.mulberry.server.log.ProcessLog;
 import dev.mulberry.simulator.search.SeedRun;
 import java.io.PrintWriter;
 import java.util.Collections;
@@ -56,7 +58,7 @@ public final class SimulateCommand implements Callable<Integer> {
                     spec.commandLine(), "--count and --threads must be positive, and --trace needs --count 1");
         }
         // Simulated nodes log every injected fault.
-        System.setProperty("org.slf4j.simpleLogger.log.dev.mulberry", printTrace ? "info" : "off");
+        ProcessLog.setLevel("dev.mulberry", printTrace ? Level.INFO : Level.OFF);
         long startNanos = System.nanoTime();
         try (ExecutorService threads = Executors.newCachedThreadPool()) {
             for (Future<?> worker :

@@ -25,11 +25,11 @@ import java.security.spec.ECGenParameterSpec;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Base64;
 import java.util.Date;
 import java.util.UUID;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.ASN1OctetString;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -43,10 +43,12 @@ import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.bc.BcX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.operator.ContentSigner;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
+import org.bouncycastle.util.encoders.DecoderException;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
 
@@ -80,7 +82,6 @@ public final class CertificateAuthority {
      * identifier is signed again with the same name and key, so copies of it that are in use stay valid.
      */
     public static CertificateAuthority openOrCreate(Path certificateFile, Path keyFile) throws IOException {
-
         if (!Files.exists(certificateFile) && !Files.exists(keyFile)) {
             X500Principal name = new X500Principal(COMMON_NAME_PREFIX + "Mulberry cluster " + UUID.randomUUID());
             new CertificateAuthority(name, writeNewKey(keyFile)).writeOwnCertificate(certificateFile);
@@ -155,10 +156,12 @@ public final class CertificateAuthority {
 
     /** Reads the private key of {@code certificate}. The key of another certificate would fail every handshake. */
     static KeyPair readKeyPair(X509Certificate certificate, Path file) {
-        try {
-            byte[] encoded =
-                    Base64.getMimeDecoder().decode(Files.readString(file).replaceAll("-----.*-----", ""));
-            PrivateKey key = KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(encoded));
+        try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
+            if (!(parser.readObject() instanceof PrivateKeyInfo keyInfo)) {
+                throw new IOException("its first block is not an unencrypted PKCS #8 PRIVATE KEY");
+            }
+            PrivateKey key =
+                    KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(keyInfo.getEncoded()));
             Signature signature = Signature.getInstance(SIGNATURE_ALGORITHM);
             signature.initSign(key);
             byte[] signed = signature.sign();
@@ -168,7 +171,7 @@ public final class CertificateAuthority {
                         file + ": not the key of the certificate beside it; install both files together");
             }
             return new KeyPair(certificate.getPublicKey(), key);
-        } catch (IOException | GeneralSecurityException e) {
+        } catch (IOException | GeneralSecurityException | DecoderException e) {
             throw new ConfigurationException(file + ": cannot be read as a PEM private key: " + e, e);
         }
     }

@@ -3,16 +3,12 @@ package dev.mulberry.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.ByteArrayOutputStream;
-import java.io.PrintStream;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.slf4j.LoggerFactory;
 
-class AsyncLogStreamTest {
+class BlockedLogTest {
     /** Sets the process up as a node does, logs the given number of lines, and fails. */
     static final class LoggingProcess {
         private LoggingProcess() {}
@@ -34,21 +30,6 @@ class AsyncLogStreamTest {
     @Test
     void lastLinesPrecedeTheExit() throws Exception {
         assertThat(runProcess(1)).contains("stopping the node: expected failure");
-    }
-
-    @Test
-    void reportsDroppedBytesAndContinues() {
-        ByteArrayOutputStream output = new ByteArrayOutputStream();
-        AsyncLogStream stream = new AsyncLogStream(new PrintStream(output, /* autoFlush= */ false, UTF_8), 8);
-        for (String text : List.of("first", "123456789", "last")) {
-            stream.write(text.getBytes(UTF_8), 0, text.length());
-            stream.drainBuffer(Duration.ofSeconds(30));
-        }
-
-        assertThat(output.toString(UTF_8))
-                .startsWith("first")
-                .contains("dropped 9 bytes")
-                .endsWith("last");
     }
 
     /** Returns the standard error, which is read only after the exit. */

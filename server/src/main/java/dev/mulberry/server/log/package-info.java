@@ -1,0 +1,2 @@
+/** The Logback configuration of every Mulberry process. */
+package dev.mulberry.server.log;
