@@ -10,10 +10,12 @@ import dev.mulberry.cli.reference.ReferenceFiles;
 import dev.mulberry.server.config.NodeAddresses;
 import dev.mulberry.testbed.cluster.LocalCluster;
 import dev.mulberry.testbed.cluster.LocalClusterOptions;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.io.Writer;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
@@ -22,6 +24,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.regex.Pattern;
@@ -502,12 +505,40 @@ class VenueSessionTest {
 
     @Test
     void theJavaExampleBuys() throws Exception {
-        assertExampleBuys(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
-                "--class-path",
-                System.getProperty("java.class.path"),
-                "../examples/BuyBond.java");
+        assertExampleBuys(createJavaLauncher("BuyBond"));
+    }
+
+    @Test
+    void theDealerExampleRepricesAndReportsItsFinalTotal() throws Exception {
+        runSuccessfully("instruments load " + writeFile("offered.csv", "symbol\nOFFERED"));
+        // The example's cancel-on-disconnect would end the postings of the other tests' dealer.
+        runSuccessfully("accounts load " + writeFile("offerer.csv", "account,role,secret\nofferer,dealer," + SECRET));
+        Process process = startExample(createJavaLauncher("OfferBond"), "offerer", "OFFERED", "99.5", "900");
+        try (BufferedReader output = process.inputReader(UTF_8)) {
+            try (Writer input = process.outputWriter(UTF_8)) {
+                input.append("99.25\n").flush();
+                assertThat(output.lines().anyMatch("AMENDED"::equals)).isTrue();
+                runSuccessfully("order OFFERED --side buy --price 100 --quantity 30" + asTrader);
+            }
+            assertThat(String.join("\n", output.lines().toList()))
+                    .containsSubsequence(": 30 at 99.25", "cancelled; sold 30 in total");
+        }
+        assertThat(process.waitFor()).isZero();
+    }
+
+    @Test
+    void theRecoveryExampleBuysOnceInTwoRuns() throws Exception {
+        runSuccessfully("instruments load " + writeFile("recovered.csv", "symbol\nRECOVERED"));
+        runSuccessfully("post RECOVERED --side sell --price 99.5 --quantity 100" + asDealer);
+        String stateFile = directory.resolve("example-state").toString();
+
+        for (int runIndex = 0; runIndex < 2; runIndex++) {
+            assertExamplePrints(
+                    startExample(createJavaLauncher("BuyWithRecovery"), "fund", "RECOVERED", "100", "30", stateFile),
+                    "filled 30, booked 30");
+        }
+
+        assertThat(runSuccessfully("book RECOVERED --json" + asTrader)).contains("\"venue_quantity\":70");
     }
 
     @Test
@@ -517,27 +548,38 @@ class VenueSessionTest {
                         .splitAsStream(System.getenv("PATH"))
                         .anyMatch(entry -> Files.isExecutable(Path.of(entry, "python3"))),
                 "python3 is not installed");
-        assertExampleBuys("python3", "../examples/wire_protocol.py");
+        assertExampleBuys(List.of("python3", "../examples/wire_protocol.py"));
     }
 
-    private static void assertExampleBuys(String... launcher) throws Exception {
+    private static List<String> createJavaLauncher(String className) {
+        return List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
+                "--class-path",
+                System.getProperty("java.class.path"),
+                "../examples/" + className + ".java");
+    }
+
+    private static void assertExampleBuys(List<String> launcher) throws Exception {
         runSuccessfully("post EXAMPLE --side sell --price 99.875 --quantity 25" + asDealer);
+        assertExamplePrints(startExample(launcher, "fund", "EXAMPLE", "100", "25"), "filled 25 at 99.875");
+    }
+
+    private static Process startExample(List<String> launcher, String... arguments) throws IOException {
         InetSocketAddress address =
                 cluster.getConfiguration().getClientAddresses(0).getFirst();
-        ProcessBuilder builder = new ProcessBuilder(launcher).redirectErrorStream(true);
-        builder.command()
-                .addAll(List.of(
-                        address.getHostString(),
-                        Integer.toString(address.getPort()),
-                        cluster.getConfiguration().getAuthorityCertificateFile().toString(),
-                        "fund",
-                        "EXAMPLE",
-                        "100",
-                        "25"));
+        List<String> command = new ArrayList<>(launcher);
+        command.add(address.getHostString());
+        command.add(Integer.toString(address.getPort()));
+        command.add(cluster.getConfiguration().getAuthorityCertificateFile().toString());
+        command.addAll(List.of(arguments));
+        ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
         builder.environment().put("MULBERRY_SECRET", SECRET);
-        Process process = builder.start();
+        return builder.start();
+    }
 
-        assertThat(new String(process.getInputStream().readAllBytes(), UTF_8)).contains("filled 25 at 99.875");
+    private static void assertExamplePrints(Process process, String expectedOutput) throws Exception {
+        assertThat(new String(process.getInputStream().readAllBytes(), UTF_8)).contains(expectedOutput);
         assertThat(process.waitFor()).isZero();
     }
 

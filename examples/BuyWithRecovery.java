@@ -1,0 +1,108 @@
+import dev.mulberry.client.MulberryClient;
+import dev.mulberry.client.RequestHandle;
+import dev.mulberry.client.Session;
+import dev.mulberry.client.model.Cancel;
+import dev.mulberry.client.model.MulberryException;
+import dev.mulberry.client.model.Order;
+import dev.mulberry.client.model.Report;
+import dev.mulberry.client.session.ResumeToken;
+import dev.mulberry.client.session.SessionListener;
+import dev.mulberry.client.session.SessionOptions;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.Prices;
+import dev.mulberry.protocol.Reason;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+
+/**
+ * Places one buy order at most once, and books each fill once, however often the process is killed and started again at
+ * the same site. Arguments: HOST PORT CA_FILE ACCOUNT SYMBOL PRICE QUANTITY STATE_FILE. The account's secret is read
+ * from MULBERRY_SECRET.
+ *
+ * <p>The state file stands for the application's database, and each write of it for one transaction. It survives a
+ * killed process, but is not synced. A real application also books {@code onFillBusted} and {@code onHistoryLost}.
+ */
+public final class BuyWithRecovery implements SessionListener {
+    private record State(long requestId, long bookedQuantity, ResumeToken token) {}
+
+    private final Path stateFile;
+    /** The sum of the account's fills since the first run. Only the session's event loop changes it. */
+    private long bookedQuantity;
+
+    private BuyWithRecovery(Path stateFile, long bookedQuantity) {
+        this.stateFile = stateFile;
+        this.bookedQuantity = bookedQuantity;
+    }
+
+    public static void main(String[] arguments) throws Exception {
+        List<InetSocketAddress> site =
+                List.of(InetSocketAddress.createUnresolved(arguments[0], Integer.parseInt(arguments[1])));
+        Path stateFile = Path.of(arguments[7]);
+        boolean isRestart = Files.exists(stateFile);
+        State state = isRestart ? readState(stateFile) : new State(0, 0, ResumeToken.PRESENT);
+        SessionOptions options = SessionOptions.of(arguments[3], System.getenv("MULBERRY_SECRET"))
+                .withResumeToken(state.token());
+        BuyWithRecovery application = new BuyWithRecovery(stateFile, state.bookedQuantity());
+
+        try (MulberryClient client = MulberryClient.create(Path.of(arguments[2]))) {
+            Session session = client.connect(site, options, application).join();
+            Instrument bond = session.findInstrument(arguments[4]).join();
+            long requestId = isRestart ? state.requestId() : session.nextRequestId();
+            Order order = Order.buy(requestId, bond, Prices.parse(arguments[5]), Long.parseLong(arguments[6]));
+
+            // The id is stored before the order is sent, so that a restart repeats it instead of placing a second order.
+            application.saveState(session, requestId);
+            RequestHandle handle = isRestart ? session.resend(order) : session.submit(order);
+            long filledQuantity = awaitFilledQuantity(session, order, handle);
+            State savedState = application.saveState(session, requestId);
+            System.out.println("filled " + filledQuantity + ", booked " + savedState.bookedQuantity());
+        }
+    }
+
+    /** A fill that precedes the resume token goes to {@code onRepeatedAnswer} instead, so none is booked twice. */
+    @Override
+    public void onReport(Report report) {
+        if (report.isFill()) {
+            bookedQuantity += report.quantity();
+        }
+    }
+
+    private static long awaitFilledQuantity(Session session, Order order, RequestHandle handle) {
+        try {
+            return handle.getOutcome().join().getFilledQuantity();
+        } catch (CompletionException failure) {
+            if (!(failure.getCause() instanceof MulberryException cause)
+                    || cause.getReason() != Reason.OUTCOME_UNKNOWN) {
+                throw failure;
+            }
+            // The order may have run. The cancel ends it at every site, and its reports then give the total.
+            return session.cancelAndResolve(Cancel.of(session.nextRequestId(), order))
+                    .join()
+                    .getFilledQuantity();
+        }
+    }
+
+    private State saveState(Session session, long requestId)
+            throws ExecutionException, InterruptedException, IOException {
+        // Reading both values on the event loop makes the token cover exactly the booked fills.
+        State state = session.getExecutor()
+                .submit(() -> new State(
+                        requestId, bookedQuantity, session.getResumeToken().join()))
+                .get();
+        Path temporaryFile = Path.of(stateFile + ".tmp");
+        Files.writeString(temporaryFile, state.requestId() + " " + state.bookedQuantity() + " " + state.token());
+        Files.move(temporaryFile, stateFile, StandardCopyOption.ATOMIC_MOVE);
+        return state;
+    }
+
+    private static State readState(Path stateFile) throws IOException {
+        String[] fields = Files.readString(stateFile).split(" ");
+        return new State(Long.parseLong(fields[0]), Long.parseLong(fields[1]), ResumeToken.parse(fields[2]));
+    }
+}
