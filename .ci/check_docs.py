@@ -14,6 +14,11 @@ from pathlib import Path
 ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
 JOURNAL_INDEX = ROOT_DIRECTORY / "journal" / "README.md"
 BUG_INDEX = ROOT_DIRECTORY / "journal" / "bugs" / "README.md"
+# What `./mulberry package` copies. A link to anything else would be broken in the distribution.
+PACKAGED_PATHS = [
+    ROOT_DIRECTORY / name
+    for name in ("README.md", "CHANGELOG.md", "docs", "examples", "journal", "python", "protocol/src/main/sbe")
+]
 
 
 def read_prose(path: Path) -> str:
@@ -40,6 +45,8 @@ def find_broken_links(path: Path) -> Iterator[str]:
         target = (path.parent / name).resolve() if name else path
         if not target.exists():
             yield f"{path}: {link} does not exist"
+        elif not any(target.is_relative_to(packaged_path) for packaged_path in PACKAGED_PATHS):
+            yield f"{path}: {link} is not in the distribution"
         elif anchor and target.suffix == ".md" and anchor not in list_anchors(target):
             yield f"{path}: {link} names no heading"
 

@@ -1,7 +1,7 @@
 # Journal
 
 Why Mulberry is built as it is: each problem, the options that were tried, their numbers, and the wrong guesses. An entry
-describes its own time. The [manual](../README.md#documentation) describes today's product.
+describes its own time. The [manual](../docs/README.md) describes today's product.
 
 | Directory | Holds |
 |---|---|

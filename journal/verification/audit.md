@@ -346,7 +346,7 @@ A fifth reviewer ran each of these once on b0ee8f4, with the same recorder, chec
 
 ## The audit of 0.5.0
 
-A sixth reviewer listed the meaning of every reason and final report ([docs/concepts/guarantees.md](../../docs/concepts/guarantees.md#reasons-and-final-reports)). Seven
+A sixth reviewer listed the meaning of every reason and final report ([docs/concepts/guarantees.md](../../docs/internals/audit.md#reasons-and-final-reports)). Seven
 rules were added for those that nothing checked: `SOLD_OUT`, `NO_LOCAL_QUOTA`, the other refusals, the fields of an order's reports, cut-offs,
 sold-out postings and the acceptance of a mass cancel. An early pass ran about 60,000 simulator seeds on four commits, and 31 audits on virtual machines.
 
@@ -370,7 +370,7 @@ Each was traced in the exported history, or in the FIX messages, before the chec
 
 | Alarm | Cause | Change |
 |---|---|---|
-| Up to 888,360 fills out of priority | A mass cancel or disconnection now stops a posting before any event names it | The [tolerance](../../docs/concepts/guarantees.md#tolerances) covers both. In return, a posting that was passed over may never fill there again |
+| Up to 888,360 fills out of priority | A mass cancel or disconnection now stops a posting before any event names it | The [tolerance](../../docs/internals/audit.md#tolerances) covers both. In return, a posting that was passed over may never fill there again |
 | 32 fills after a mass cancel | The site had logged a late copy, and rightly spared a posting that followed the original | A mass cancel dates from its first copy |
 | A cancel said that its target never ran | A FIX order of another account had the same request id | Only the recorder's accounts count |
 | FIX orders without an answer | A cancel or replace overtook the order, and the answer carries its ClOrdID | That answer counts |
