@@ -46,7 +46,7 @@ Any site may have sold any quantity after the backup, and released any reserve. 
 A restore replays the whole history, once for the command and once on each node. A snapshot in the backup would bound that, but a shard's state is specific to its site.
 Two restores from separate copies of one backup choose the same incarnation; nothing is sold twice, but event ids repeat.
 
-The commands' times are in [the manual](../../docs/operating/backup.md#time-and-size). While the host's load average was about 160, the same `backup verify` took 59 s instead of 5.9, an increment of 1,465
+The commands' times are [below](#time-and-size). While the host's load average was about 160, the same `backup verify` took 59 s instead of 5.9, an increment of 1,465
 events took 43 s, and `restore` of the small backup took 19 s.
 
 ## Checks
@@ -54,3 +54,18 @@ events took 43 s, and `restore` of the small backup took 19 s.
 `BackupScenarioTest` scripts the cases, and `BackupCommandTest` loses three real sites. One simulator seed in six takes backups between its faults, at any site, half of those seeds with `--unstable`, and restores the
 last on new machines, where `RestoreChecker` watches. The restored venue runs without faults, and without the other checkers, which demand every confirmed event.
 The first two failures were the probe's own: it took a report of its previous order for the answer.
+
+## Time and size
+
+Three local sites of one node and 64 shards, filled by `mulberry bench --config` with 640 instruments. The commands shared four virtual CPUs with the nodes, on a
+busy host, so these single runs are upper bounds, and the JVM's start dominates them. All times grow with the history, except that a backup reads only the new events.
+
+| | 40,000 events | 340,000 events |
+|---|---|---|
+| Size | 1.7 MB | 5.6 MB |
+| First `backup` | 6.3 s | 11.2 and 19.4 s |
+| `backup verify` | 5.6 s | 5.9 s |
+| `restore` | 6.1 s | 6.1 s |
+| `node bootstrap --from` | 7.7 s | 6.9 s |
+
+The serving node used 5.3 s of CPU during the 11.2 s backup, against 4.9 s when idle. The effect on latency at the peak load has not been measured.
