@@ -40,7 +40,7 @@ final class EarlyMassCancels {
         }
     }
 
-    /** See {@link ShardEngine#scanPendingMassCancels}. */
+    /** See {@link ShippingView#scanPendingMassCancels}. */
     int scanScopes(int site, int cursor, int maxRowCount, List<PendingMassCancel> copies) {
         int lastRow = (int) Math.min(scopes.getLastRow(), (long) cursor + maxRowCount);
         for (int scope = cursor + 1; scope <= lastRow; scope++) {
@@ -51,7 +51,7 @@ final class EarlyMassCancels {
         return lastRow == scopes.getLastRow() ? 0 : lastRow;
     }
 
-    /** See {@link ShardEngine#scanDeferredMassCancels}. */
+    /** See {@link ShippingView#scanDeferredMassCancels}. */
     int scanDeferredCopies(int cursor, int maxRowCount, List<PendingMassCancel> copies) {
         return scheduler.getMassCancels().scanDeferredCopies(cursor, maxRowCount, copy -> {
             if (PendingMassCancel.maySendAhead(copy.requestId)) {

@@ -5,38 +5,47 @@ import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.ledger.Busts;
 import dev.mulberry.engine.ledger.Escrow;
-import dev.mulberry.engine.ledger.PendingRequests;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.matching.SearchLimit;
-import dev.mulberry.engine.site.Sites;
+import dev.mulberry.engine.matching.WaitingOrders;
+import dev.mulberry.engine.report.OpenRequests;
+import dev.mulberry.engine.request.RequestScheduler;
 import dev.mulberry.engine.state.SumTrees;
 import dev.mulberry.protocol.Side;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Answers reads. A read runs on one replica only, so it must not change the state, not even to apply a transition. */
-final class ShardQueries {
+public final class ShardQueries {
     /** As many as an order's search examines. */
     private static final int MAX_SCREENED_POSTINGS = SearchLimit.LONG_WALK_ROWS;
 
     private final ShardState state;
+    private final WaitingOrders orders;
+    private final RequestScheduler scheduler;
     private final Postings postings;
     private final SumTrees trees;
     private final Escrow escrow;
 
-    ShardQueries(ShardState state) {
+    ShardQueries(ShardState state, WaitingOrders orders, RequestScheduler scheduler) {
         this.state = state;
+        this.orders = orders;
+        this.scheduler = scheduler;
         postings = state.postings();
         trees = postings.getTrees();
         escrow = state.escrow();
     }
 
-    List<BookLevel> getBookLevels(int instrumentId, Side side, int maxLevelCount) {
+    /** Returns up to {@code maxLevelCount} levels of the postings on {@code side}, best price first. */
+    public List<BookLevel> getBookLevels(int instrumentId, Side side, int maxLevelCount) {
         List<BookLevel> levels = new ArrayList<>();
         int book = state.books().findBook(instrumentId, side);
         long postingCount = 0;
@@ -58,8 +67,8 @@ final class ShardQueries {
         return levels;
     }
 
-    /** Sums the postings one by one. If {@link #MAX_SCREENED_POSTINGS} do not reach the end of a level, it is the last and incomplete. */
-    List<BookLevel> getPermittedBookLevels(
+    /** Like {@link #getBookLevels}, without the postings that {@code clientFirmId} may not trade. It tells {@code rowCountConsumer} how many postings it visited. If {@link #MAX_SCREENED_POSTINGS} do not reach the end of a level, that level is the last and incomplete. */
+    public List<BookLevel> getPermittedBookLevels(
             int instrumentId, Side side, int maxLevelCount, int clientFirmId, LongConsumer rowCountConsumer) {
         if (!state.mayBlockFirm(clientFirmId)) {
             return getBookLevels(instrumentId, side, maxLevelCount);
@@ -82,7 +91,11 @@ final class ShardQueries {
         return levels;
     }
 
-    List<PostingQuota> getPostingQuotas(int instrumentId, int skipCount, int maxCount) {
+    /**
+     * Returns one page of the instrument's postings: bids, then offers, each in priority order. A page shorter than
+     * {@code maxCount} is the last.
+     */
+    public List<PostingQuota> getPostingQuotas(int instrumentId, int skipCount, int maxCount) {
         List<PostingQuota> quotas = new ArrayList<>();
         Map<Integer, long[]> inFlight = state.recentTransfers().sumInFlight();
         int position = 0;
@@ -97,7 +110,13 @@ final class ShardQueries {
         return quotas;
     }
 
-    int scanPostingQuotas(int instrumentId, int cursor, int maxRowCount, List<PostingQuota> quotas) {
+    /**
+     * Adds to {@code quotas} the instrument's postings among {@code maxRowCount} rows from {@code cursor}, which starts at 0. A
+     * posting keeps its row, on every replica, so a scan finds each one that stays live exactly once.
+     *
+     * @return the next cursor, or 0 at the end
+     */
+    public int scanPostingQuotas(int instrumentId, int cursor, int maxRowCount, List<PostingQuota> quotas) {
         Map<Integer, long[]> inFlight = state.recentTransfers().sumInFlight();
         int lastRow = (int) Math.min(postings.getLastRow(), (long) cursor + maxRowCount);
         IntStream.rangeClosed(cursor + 1, lastRow)
@@ -106,7 +125,8 @@ final class ShardQueries {
         return lastRow == postings.getLastRow() ? 0 : lastRow;
     }
 
-    boolean isPostingCancelPending(Event cancelPending) {
+    /** Returns whether the CANCEL_PENDING event {@code cancelPending} names an open posting and has no final answer yet. */
+    public boolean isPostingCancelPending(Event cancelPending) {
         // A copy of the cancel at another site may be final already, but that would have closed the posting.
         int posting = state.postings()
                 .findAtSite(
@@ -117,21 +137,58 @@ final class ShardQueries {
         return posting != NO_ROW && state.pending().containsRequest(cancelPending);
     }
 
-    int scanPendingCancels(int site, int cursor, int maxRowCount, List<PendingCancel> cancels) {
-        PendingRequests pending = state.pending();
-        int lastRow = (int) Math.min(pending.getLastRow(), (long) cursor + maxRowCount);
-        for (int row = cursor + 1; row <= lastRow; row++) {
-            if (pending.isLive(row)
-                    && pending.getKind(row) == PendingRequests.KIND_CANCEL
-                    && !Sites.contains(pending.getAcknowledgingSites(row), site)) {
-                cancels.add(new PendingCancel(
-                        pending.getAccountId(row),
-                        pending.getRequestId(row),
-                        pending.getInstrumentId(row),
-                        pending.getTargetRequestId(row)));
-            }
-        }
-        return lastRow == pending.getLastRow() ? 0 : lastRow;
+    /** Passes to {@code consumer} the instrument of each {@linkplain #isFillable fillable} posting and order of the account, and of its orders at other sites. */
+    public void visitLiveInstruments(int accountId, IntConsumer consumer) {
+        scheduler.visitLiveInstruments(accountId, consumer);
+    }
+
+    /** Returns whether a cancel would stop something here, or is the first for an order that waits at another site. */
+    public boolean isLiveTarget(int accountId, long requestId, int instrumentId) {
+        return isFillable(accountId, requestId, instrumentId)
+                || scheduler.isUncancelledRemoteOrder(accountId, requestId, instrumentId);
+    }
+
+    /** Returns whether a cancel would stop something: a posting that this site fills, or a waiting order. */
+    public boolean isFillable(int accountId, long requestId, int instrumentId) {
+        return scheduler.isFillable(accountId, requestId, instrumentId);
+    }
+
+    /** Returns the first bust of a fill that this site knows, or null. */
+    public Busts.@Nullable Bust findBust(int fillOrigin, long fillPosition) {
+        return state.busts().findBust(fillOrigin, fillPosition);
+    }
+
+    public OpenRequests getOpenRequests() {
+        return scheduler.getOpenRequests();
+    }
+
+    /** Returns the index of the first event of a request that this site ran and still remembers, or 0. */
+    public long findFirstEventIndex(int accountId, long requestId, int instrumentId) {
+        return state.requests().findFirstEventIndex(accountId, requestId, instrumentId);
+    }
+
+    /** Returns whether a post, amend or order with this name would be answered as a repeat, and not run. */
+    public boolean mayHaveRun(int accountId, long requestId, int instrumentId) {
+        return state.requests().mayHaveRun(accountId, requestId, instrumentId);
+    }
+
+    /** Returns an id above which {@link #mayHaveRun} is false for the account. */
+    public long getHighestRequestId(int accountId) {
+        return state.requests().getHighestId(accountId);
+    }
+
+    public int getPostingCount() {
+        return state.postings().getCount();
+    }
+
+    /** Returns the number of queued and resting orders at this site. */
+    public int getWaitingOrderCount() {
+        return orders.getCount();
+    }
+
+    /** Returns the number of cancels and amends, of all sites, that have no final answer. */
+    public int getPendingRequestCount() {
+        return state.pending().getCount();
     }
 
     private BookLevel addPosting(BookLevel level, int posting) {

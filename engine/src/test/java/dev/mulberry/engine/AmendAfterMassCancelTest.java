@@ -26,7 +26,7 @@ class AmendAfterMassCancelTest extends ThreeSiteFixture {
 
         assertAmendIsRejected(a);
         venue.advancePastTimeouts();
-        assertThat(venue.getSites()).allMatch(site -> site.engine.getPostingCount() == 0);
+        assertThat(venue.getSites()).allMatch(site -> site.engine.getQueries().getPostingCount() == 0);
     }
 
     @Test

@@ -29,7 +29,7 @@ class AmendTest extends ThreeSiteFixture {
 
         assertThat(a.findAnswerTypes(2)).containsExactly(EventType.REDUCTION_STARTED, EventType.AMENDED);
         assertThat(a.findLastAnswer(2).get(EventField.QUANTITY)).isEqualTo(25);
-        assertThat(c.engine.getPostingCount()).isZero();
+        assertThat(c.engine.getQueries().getPostingCount()).isZero();
     }
 
     @Test
@@ -46,7 +46,7 @@ class AmendTest extends ThreeSiteFixture {
 
         a.amend(5000, postingCount, UNCHANGED, 9);
 
-        assertThat(a.engine.getPostingCount()).isGreaterThan(1);
+        assertThat(a.engine.getQueries().getPostingCount()).isGreaterThan(1);
         assertThat(a.findAnswerTypes(postingCount)).endsWith(EventType.POSTING_CLOSED);
         assertThat(a.findLastAnswer(5000).getReason()).isEqualTo(Reason.TARGET_CLOSED);
     }

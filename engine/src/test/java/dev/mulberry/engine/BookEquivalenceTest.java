@@ -56,7 +56,7 @@ class BookEquivalenceTest {
             plainBook.removeIf(posting -> posting.filled == posting.total);
             plainBook.sort(Comparator.<PlainPosting>comparingLong(posting -> sign * posting.price)
                     .thenComparingLong(posting -> posting.priority));
-            assertThat(site.engine.getBookLevels(TestSite.INSTRUMENT, postingSide, priceCount))
+            assertThat(site.engine.getQueries().getBookLevels(TestSite.INSTRUMENT, postingSide, priceCount))
                     .isEqualTo(computePlainLevels());
         }
 

@@ -118,7 +118,7 @@ class CancelAnswerTest extends ThreeSiteFixture {
 
         cancelAndAdvance(b, TRADER, 2, 1);
 
-        assertThat(a.engine.getWaitingOrderCount()).isZero();
+        assertThat(a.engine.getQueries().getWaitingOrderCount()).isZero();
     }
 
     @Test

@@ -63,7 +63,7 @@ class CancelTest extends ThreeSiteFixture {
 
         assertThat(b.findAnswerTypes(2))
                 .containsExactly(EventType.CANCEL_PENDING, EventType.ORDER_CANCELLED, EventType.TOMBSTONE_REMOVED);
-        assertThat(a.engine.getWaitingOrderCount()).isZero();
+        assertThat(a.engine.getQueries().getWaitingOrderCount()).isZero();
     }
 
     @Test
@@ -127,7 +127,8 @@ class CancelTest extends ThreeSiteFixture {
         a.cancel(DEALER, 2, 1);
         List<PendingCancel> cancels = new ArrayList<>();
 
-        assertThat(a.engine.scanPendingCancels(c.site, 0, 100, cancels)).isZero();
+        assertThat(a.engine.getShipping().scanPendingCancels(c.site, 0, 100, cancels))
+                .isZero();
         assertThat(cancels).containsExactly(new PendingCancel(DEALER, 2, INSTRUMENT, 1));
         c.commit(c.commands.writeEarlyCancel(DEALER, 2, INSTRUMENT, 1));
 
@@ -144,7 +145,7 @@ class CancelTest extends ThreeSiteFixture {
         a.offer(1003, 9);
         venue.advancePastTimeouts();
 
-        assertThat(c.engine.getPostingQuotas(INSTRUMENT, 0, 10))
+        assertThat(c.engine.getQueries().getPostingQuotas(INSTRUMENT, 0, 10))
                 .extracting(PostingQuota::requestId)
                 .containsExactly(1003L);
     }

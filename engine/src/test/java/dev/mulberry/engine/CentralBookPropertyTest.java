@@ -150,7 +150,7 @@ class CentralBookPropertyTest {
                     Protocol.DEFAULT_QUOTA_WAIT_MILLIS));
             boolean isFilledAtOnce = site.sumFills(orderId) == quantity;
             for (int millis = 0;
-                    site.engine.getWaitingOrderCount() > 0 && millis < Protocol.DEFAULT_QUOTA_WAIT_MILLIS;
+                    site.engine.getQueries().getWaitingOrderCount() > 0 && millis < Protocol.DEFAULT_QUOTA_WAIT_MILLIS;
                     millis += TestVenue.TICK_MILLIS) {
                 venue.advance(TestVenue.TICK_MILLIS);
             }

@@ -134,7 +134,7 @@ class CounterpartyTest extends ThreeSiteFixture {
 
         assertThat(readOffers(FUND, 1)).containsExactly(new BookLevel(99, 10, 30, 1));
         assertThat(readOffers(FUND, 5)).containsExactly(new BookLevel(99, 10, 30, 1), new BookLevel(100, 20, 60, 1));
-        assertThat(readOffers(INSURER, 5)).isEqualTo(b.engine.getBookLevels(INSTRUMENT, Side.SELL, 5));
+        assertThat(readOffers(INSURER, 5)).isEqualTo(b.engine.getQueries().getBookLevels(INSTRUMENT, Side.SELL, 5));
     }
 
     @Test
@@ -206,6 +206,6 @@ class CounterpartyTest extends ThreeSiteFixture {
     }
 
     private List<BookLevel> readOffers(int firmId, int depth) {
-        return b.engine.getPermittedBookLevels(INSTRUMENT, Side.SELL, depth, firmId, _ -> {});
+        return b.engine.getQueries().getPermittedBookLevels(INSTRUMENT, Side.SELL, depth, firmId, _ -> {});
     }
 }

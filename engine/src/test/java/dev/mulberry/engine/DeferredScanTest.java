@@ -29,7 +29,8 @@ class DeferredScanTest extends ThreeSiteFixture {
 
     @Test
     void overdueParkingCountsAsAScan() {
-        a.setPolicy(a.engine.getPolicySettings().policy(), /* parkPercent= */ 70, /* parkIdleMillis= */ 2000);
+        a.setPolicy(
+                a.engine.getControls().getPolicySettings().policy(), /* parkPercent= */ 70, /* parkIdleMillis= */ 2000);
         postInManyBooks();
         a.runDueWork();
         a.nowNanos += TimeUnit.SECONDS.toNanos(3);

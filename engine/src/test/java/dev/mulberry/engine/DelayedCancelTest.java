@@ -199,7 +199,7 @@ class DelayedCancelTest extends Rules5Fixture {
         healSite(a);
 
         assertThat(b.findEvents(EventType.MASS_CANCELLED)).hasSize(1);
-        assertThat(a.engine.getPostingCount()).isZero();
+        assertThat(a.engine.getQueries().getPostingCount()).isZero();
     }
 
     /** Wall time advances by a minute while shard time stands still. */
@@ -223,7 +223,7 @@ class DelayedCancelTest extends Rules5Fixture {
         c.stamping = true;
         healSite(c);
         venue.advance(6000);
-        return a.engine.getPostingQuotas(INSTRUMENT, 0, 10).stream()
+        return a.engine.getQueries().getPostingQuotas(INSTRUMENT, 0, 10).stream()
                 .map(PostingQuota::requestId)
                 .toList();
     }

@@ -56,7 +56,7 @@ class EarlierUnloggedMassCancelTest extends Rules5Fixture {
         healSite(a);
         venue.advancePastTimeouts();
 
-        assertThat(c.engine.getPostingCount()).as("posting count").isZero();
+        assertThat(c.engine.getQueries().getPostingCount()).as("posting count").isZero();
         assertThat(b.sumFills(ORDER_ID)).as("filled quantity").isZero();
     }
 }

@@ -20,7 +20,7 @@ class EarlyCancelTargetTest extends ThreeSiteFixture {
         offerEverywhere(a, 90);
         a.cancel(DEALER, CANCEL_ID, 1);
         venue.advance(3000);
-        assertThat(b.engine.getPostingCount()).isZero();
+        assertThat(b.engine.getQueries().getPostingCount()).isZero();
 
         b.commit(b.commands.writeEarlyCancel(otherDealer, 2, INSTRUMENT, 1));
         a.commit(a.commands.writePost(otherDealer, 1, INSTRUMENT, Side.SELL, PRICE, 90, 0, 0));
@@ -52,7 +52,7 @@ class EarlyCancelTargetTest extends ThreeSiteFixture {
         venue.advance(6000);
 
         assertThat(b.findEvents(EventType.FILL)).isEmpty();
-        assertThat(c.engine.getPostingCount()).isZero();
+        assertThat(c.engine.getQueries().getPostingCount()).isZero();
         assertThat(c.findEvents(EventType.CANCELLED)).hasSize(1);
     }
 }

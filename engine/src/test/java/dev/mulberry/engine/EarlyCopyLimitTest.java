@@ -69,7 +69,7 @@ class EarlyCopyLimitTest extends Rules5Fixture {
 
         assertThat(c.findEvents(EventType.MASS_CANCELLED)).hasSize(2);
         assertThat(c.findAnswerTypes(CANCEL_ID)).containsExactly(EventType.CANCEL_PENDING, EventType.CANCELLED);
-        assertThat(c.engine.getPostingCount()).isZero();
+        assertThat(c.engine.getQueries().getPostingCount()).isZero();
     }
 
     @Test
@@ -96,7 +96,7 @@ class EarlyCopyLimitTest extends Rules5Fixture {
         }
 
         assertThat(b.findAnswerTypes(CANCEL_ID)).contains(EventType.CANCELLED);
-        assertThat(b.engine.getPostingCount()).isZero();
+        assertThat(b.engine.getQueries().getPostingCount()).isZero();
     }
 
     private void assertRepeatSparesLaterPosting(boolean followsTombstone) {

@@ -112,8 +112,9 @@ class EarlyMassCancelTest extends Rules5Fixture {
         b.verified = false;
         sendAhead(1);
         b.restartFromSnapshot();
-        boolean needsSecondCopy =
-                b.engine.needsEarlyMassCancel(new PendingMassCancel(TRADER, CANCEL_ID, ALL_INSTRUMENTS, 1));
+        boolean needsSecondCopy = b.engine
+                .getShipping()
+                .needsEarlyMassCancel(new PendingMassCancel(TRADER, CANCEL_ID, ALL_INSTRUMENTS, 1));
         venue.advance(2000);
 
         b.verified = true;
@@ -160,6 +161,8 @@ class EarlyMassCancelTest extends Rules5Fixture {
         venue.getSites().forEach(site -> site.buy(10 + site.site, TimeInForce.DAY, 5));
         venue.advancePastTimeouts();
 
-        assertThat(a.engine.getPostingQuotas(INSTRUMENT, 0, 10)).singleElement().matches(quota -> quota.filled() == 15);
+        assertThat(a.engine.getQueries().getPostingQuotas(INSTRUMENT, 0, 10))
+                .singleElement()
+                .matches(quota -> quota.filled() == 15);
     }
 }

@@ -30,7 +30,8 @@ class EvictedMassCancelCopyTest {
 
         importCopies();
 
-        assertThat(b.engine.isFillable(DEALER, POSTING_ID, INSTRUMENT)).isTrue();
+        assertThat(b.engine.getQueries().isFillable(DEALER, POSTING_ID, INSTRUMENT))
+                .isTrue();
     }
 
     @Test
@@ -43,7 +44,8 @@ class EvictedMassCancelCopyTest {
 
         importCopies();
 
-        assertThat(b.engine.isFillable(DEALER, POSTING_ID, INSTRUMENT)).isFalse();
+        assertThat(b.engine.getQueries().isFillable(DEALER, POSTING_ID, INSTRUMENT))
+                .isFalse();
     }
 
     @Test
@@ -63,7 +65,8 @@ class EvictedMassCancelCopyTest {
                 .isEqualTo(CANCEL_ID);
         importCopies();
 
-        assertThat(b.engine.isFillable(DEALER, POSTING_ID, INSTRUMENT)).isTrue();
+        assertThat(b.engine.getQueries().isFillable(DEALER, POSTING_ID, INSTRUMENT))
+                .isTrue();
     }
 
     private void evictIds() {

@@ -41,7 +41,7 @@ class FillLimitTest {
 
         assertThat(site.findAnswerTypes(ORDER_ID)).containsExactly(EventType.ORDER_RESTING, EventType.ORDER_EXPIRED);
         assertThat(site.findLastAnswer(ORDER_ID).getReason()).isEqualTo(Reason.QUANTITY_LIMIT);
-        assertThat(site.engine.getWaitingOrderCount()).isZero();
+        assertThat(site.engine.getQueries().getWaitingOrderCount()).isZero();
     }
 
     @Test

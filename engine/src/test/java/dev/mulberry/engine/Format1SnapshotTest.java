@@ -27,9 +27,9 @@ class Format1SnapshotTest {
         sendRequests(restored, REQUEST_COUNT);
 
         assertThat(restored.engine.getRunningHash(0)).isEqualTo(expected.engine.getRunningHash(0));
-        assertThat(restored.engine.getPostingQuotas(TestSite.INSTRUMENT, 0, Integer.MAX_VALUE))
+        assertThat(restored.engine.getQueries().getPostingQuotas(TestSite.INSTRUMENT, 0, Integer.MAX_VALUE))
                 .hasSizeGreaterThan(500)
-                .isEqualTo(expected.engine.getPostingQuotas(TestSite.INSTRUMENT, 0, Integer.MAX_VALUE));
+                .isEqualTo(expected.engine.getQueries().getPostingQuotas(TestSite.INSTRUMENT, 0, Integer.MAX_VALUE));
     }
 
     /** Builds a deep book with minimums, amended and closed postings, and resting orders. */

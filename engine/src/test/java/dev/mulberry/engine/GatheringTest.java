@@ -91,7 +91,7 @@ class GatheringTest extends ThreeSiteFixture {
         offerEverywhere(a, 90);
 
         assertThat(c.sumFills(2)).isEqualTo(90);
-        assertThat(venue.getSites()).allMatch(site -> site.engine.getPostingCount() == 0);
+        assertThat(venue.getSites()).allMatch(site -> site.engine.getQueries().getPostingCount() == 0);
     }
 
     @Test

@@ -32,7 +32,9 @@ class HeldPostingTest extends Rules5Fixture {
 
         assertThat(c.findEvents(EventType.SUSPENDED)).hasSize(1);
         assertThat(c.findEvents(EventType.RESUMED)).hasSize(1);
-        assertThat(a.engine.getPostingQuotas(INSTRUMENT, 0, 10)).singleElement().matches(quota -> quota.filled() == 15);
+        assertThat(a.engine.getQueries().getPostingQuotas(INSTRUMENT, 0, 10))
+                .singleElement()
+                .matches(quota -> quota.filled() == 15);
     }
 
     @Test
@@ -44,7 +46,8 @@ class HeldPostingTest extends Rules5Fixture {
         healAndBuyEverywhere();
 
         assertThat(venue.getSites())
-                .allMatch(site -> site.findEvents(EventType.FILL).isEmpty() && site.engine.getPostingCount() == 0);
+                .allMatch(site -> site.findEvents(EventType.FILL).isEmpty()
+                        && site.engine.getQueries().getPostingCount() == 0);
     }
 
     @Test
@@ -56,7 +59,7 @@ class HeldPostingTest extends Rules5Fixture {
 
         healAndBuyEverywhere();
 
-        assertThat(a.engine.getPostingQuotas(INSTRUMENT, 0, 10))
+        assertThat(a.engine.getQueries().getPostingQuotas(INSTRUMENT, 0, 10))
                 .map(PostingQuota::requestId)
                 .containsExactly(CANCEL_ID + 2);
     }
@@ -74,7 +77,7 @@ class HeldPostingTest extends Rules5Fixture {
 
         healAndBuyEverywhere();
 
-        assertThat(a.engine.getPostingQuotas(INSTRUMENT, 0, 10))
+        assertThat(a.engine.getQueries().getPostingQuotas(INSTRUMENT, 0, 10))
                 .singleElement()
                 .matches(quota -> quota.requestId() == CANCEL_ID + 20 && quota.filled() == 15);
     }
@@ -91,7 +94,8 @@ class HeldPostingTest extends Rules5Fixture {
         }
         venue.advancePastTimeouts();
 
-        assertThat(c.engine.isFillable(DEALER, CANCEL_ID + 1, INSTRUMENT)).isFalse();
+        assertThat(c.engine.getQueries().isFillable(DEALER, CANCEL_ID + 1, INSTRUMENT))
+                .isFalse();
     }
 
     @Test
@@ -171,7 +175,8 @@ class HeldPostingTest extends Rules5Fixture {
     void postingWithAnEarlierIdIsCancelledAtOnce() {
         postAndCancelAll(CANCEL_ID - 1);
 
-        assertThat(c.engine.isFillable(DEALER, CANCEL_ID - 1, INSTRUMENT)).isFalse();
+        assertThat(c.engine.getQueries().isFillable(DEALER, CANCEL_ID - 1, INSTRUMENT))
+                .isFalse();
     }
 
     @Test
@@ -181,7 +186,8 @@ class HeldPostingTest extends Rules5Fixture {
 
         cancelAll(c, nowMicros);
 
-        assertThat(c.engine.isFillable(DEALER, nowMicros + 1, INSTRUMENT)).isFalse();
+        assertThat(c.engine.getQueries().isFillable(DEALER, nowMicros + 1, INSTRUMENT))
+                .isFalse();
     }
 
     private void postAndCancelAll(long postingId) {

@@ -45,7 +45,7 @@ class MassCancelArrivalTest extends ThreeSiteFixture {
         c.offer(5, 90);
 
         assertThat(convergeAndListPostingIds()).containsExactlyInAnyOrder(2L, 5L);
-        assertThat(c.engine.getWaitingOrderCount()).isZero();
+        assertThat(c.engine.getQueries().getWaitingOrderCount()).isZero();
     }
 
     @ParameterizedTest
@@ -59,7 +59,8 @@ class MassCancelArrivalTest extends ThreeSiteFixture {
         c.offer(2, 90);
         c.runDueWork();
 
-        assertThat(c.engine.isFillable(DEALER, CANCEL_ID + 1, INSTRUMENT)).isFalse();
+        assertThat(c.engine.getQueries().isFillable(DEALER, CANCEL_ID + 1, INSTRUMENT))
+                .isFalse();
         assertThat(convergeAndListPostingIds()).containsExactly(2L);
         assertThat(a.findEvents(EventType.SUSPENDED)).isEmpty();
     }
@@ -80,7 +81,7 @@ class MassCancelArrivalTest extends ThreeSiteFixture {
         assertThat(b.findEvents(EventType.POSTED).getFirst().get(EventField.QUANTITY_A))
                 .isPositive();
         assertThat(b.findEvents(EventType.FILL)).isEmpty();
-        assertThat(b.engine.getPostingCount()).isZero();
+        assertThat(b.engine.getQueries().getPostingCount()).isZero();
     }
 
     @Test
@@ -112,14 +113,14 @@ class MassCancelArrivalTest extends ThreeSiteFixture {
         c.cancel(DEALER, 2, 100);
         cancelAll(c, CANCEL_ID, SENDER_ID);
         List<PendingMassCancel> copies = new ArrayList<>();
-        c.engine.scanDeferredMassCancels(0, Integer.MAX_VALUE, copies);
+        c.engine.getShipping().scanDeferredMassCancels(0, Integer.MAX_VALUE, copies);
         assertThat(copies)
                 .containsExactly(PendingMassCancel.createApplied(DEALER, CANCEL_ID, ALL_INSTRUMENTS, SENDER_ID));
 
         a.commit(a.commands.writeEarlyMassCancel(copies.removeFirst()));
         a.offer(3, 90);
         venue.advancePastTimeouts();
-        c.engine.scanDeferredMassCancels(0, Integer.MAX_VALUE, copies);
+        c.engine.getShipping().scanDeferredMassCancels(0, Integer.MAX_VALUE, copies);
         c.stamping = true;
 
         assertThat(copies).isEmpty();
@@ -149,9 +150,9 @@ class MassCancelArrivalTest extends ThreeSiteFixture {
 
         assertThat(sendAhead(a, b)).hasSize(5);
         assertThat(sendAhead(b, c)).hasSize(5);
-        assertThat(sendAhead(a, c)).noneMatch(c.engine::needsEarlyMassCancel);
+        assertThat(sendAhead(a, c)).noneMatch(c.engine.getShipping()::needsEarlyMassCancel);
 
-        assertThat(c.engine.isFillable(DEALER, 1, INSTRUMENT)).isFalse();
+        assertThat(c.engine.getQueries().isFillable(DEALER, 1, INSTRUMENT)).isFalse();
         assertThat(c.findEvents(EventType.MASS_CANCEL_APPLIED)).hasSize(5);
         c.offer(3, 90);
         assertThat(convergeAndListPostingIds()).containsExactly(3L);
@@ -188,7 +189,8 @@ class MassCancelArrivalTest extends ThreeSiteFixture {
 
         smallVenue.advance(7000);
 
-        assertThat(smallVenue.getSites()).allMatch(site -> site.engine.isFillable(DEALER, 1, INSTRUMENT));
+        assertThat(smallVenue.getSites())
+                .allMatch(site -> site.engine.getQueries().isFillable(DEALER, 1, INSTRUMENT));
     }
 
     @Test
@@ -260,7 +262,7 @@ class MassCancelArrivalTest extends ThreeSiteFixture {
         smallVenue.advance(7000);
 
         assertThat(smallVenue.getSites())
-                .allMatch(site -> site.engine.isFillable(DEALER, 1, INSTRUMENT) == expectedLive);
+                .allMatch(site -> site.engine.getQueries().isFillable(DEALER, 1, INSTRUMENT) == expectedLive);
     }
 
     @Test
@@ -363,7 +365,7 @@ class MassCancelArrivalTest extends ThreeSiteFixture {
         retireSite(a, b);
 
         assertThat(c.findEvents(EventType.CANCELLED)).map(Event::getRequestId).containsOnly(CANCEL_ID);
-        assertThat(c.engine.getPostingCount()).isZero();
+        assertThat(c.engine.getQueries().getPostingCount()).isZero();
     }
 
     @Test
@@ -404,6 +406,7 @@ class MassCancelArrivalTest extends ThreeSiteFixture {
 
     private static void placeRestingOrder(TestSite site, long requestId) {
         site.commit(site.commands.writeOrder(DEALER, requestId, INSTRUMENT, Side.BUY, TimeInForce.DAY, 1, 5, 0, 0));
-        assertThat(site.engine.isFillable(DEALER, requestId, INSTRUMENT)).isTrue();
+        assertThat(site.engine.getQueries().isFillable(DEALER, requestId, INSTRUMENT))
+                .isTrue();
     }
 }

@@ -54,7 +54,7 @@ class MassCancelBurstTest extends Rules5Fixture {
         venue.advance(6000);
 
         for (TestSite site : venue.getSites()) {
-            assertThat(site.engine.getPostingQuotas(INSTRUMENT, 0, 1000))
+            assertThat(site.engine.getQueries().getPostingQuotas(INSTRUMENT, 0, 1000))
                     .allMatch(quota -> quota.state() == PostingState.ACTIVE);
         }
         assertOnlyUncoveredPostingsAreActive();
@@ -104,7 +104,7 @@ class MassCancelBurstTest extends Rules5Fixture {
                 .filter(id -> massCancels.stream().noneMatch(event -> isCovered(id, event)))
                 .toList();
         for (TestSite site : venue.getSites()) {
-            assertThat(site.engine.getPostingQuotas(INSTRUMENT, 0, 1000))
+            assertThat(site.engine.getQueries().getPostingQuotas(INSTRUMENT, 0, 1000))
                     .filteredOn(quota -> quota.state() == PostingState.ACTIVE)
                     .map(PostingQuota::requestId)
                     .containsExactlyInAnyOrderElementsOf(expectedIds);
@@ -160,7 +160,7 @@ class MassCancelBurstTest extends Rules5Fixture {
     }
 
     private void assertNoCoveredPostingIsActive(TestSite site) {
-        for (PostingQuota quota : site.engine.getPostingQuotas(INSTRUMENT, 0, 1000)) {
+        for (PostingQuota quota : site.engine.getQueries().getPostingQuotas(INSTRUMENT, 0, 1000)) {
             if (quota.state() == PostingState.ACTIVE) {
                 assertThat(massCancels)
                         .as("mass cancels that cover %s at site %d", quota, site.site)
@@ -171,6 +171,8 @@ class MassCancelBurstTest extends Rules5Fixture {
     }
 
     private static boolean isApplied(TestSite site, long massCancelId) {
-        return !site.engine.needsEarlyMassCancel(new PendingMassCancel(DEALER, massCancelId, ALL_INSTRUMENTS, 1));
+        return !site.engine
+                .getShipping()
+                .needsEarlyMassCancel(new PendingMassCancel(DEALER, massCancelId, ALL_INSTRUMENTS, 1));
     }
 }

@@ -197,12 +197,12 @@ final class MassCancelRun {
 
     private void sendAhead(TestSite source, TestSite receiver) {
         List<PendingMassCancel> copies = new ArrayList<>();
-        source.engine.scanPendingMassCancels(receiver.site, 0, Integer.MAX_VALUE, copies);
-        source.engine.scanDeferredMassCancels(0, Integer.MAX_VALUE, copies);
+        source.engine.getShipping().scanPendingMassCancels(receiver.site, 0, Integer.MAX_VALUE, copies);
+        source.engine.getShipping().scanDeferredMassCancels(0, Integer.MAX_VALUE, copies);
         for (PendingMassCancel copy : copies) {
             // A shard ignores the early copy of an id that it may have evicted.
-            boolean isSkipped =
-                    copy.accountId() != DEALER || (mayOverflow && !receiver.engine.needsEarlyMassCancel(copy));
+            boolean isSkipped = copy.accountId() != DEALER
+                    || (mayOverflow && !receiver.engine.getShipping().needsEarlyMassCancel(copy));
             if (source != receiver && !isSkipped && random.nextBoolean()) {
                 receiver.commit(receiver.commands.writeEarlyMassCancel(
                         copy.withFollowsTombstone(copy.isOfRules5() && random.nextBoolean())));
@@ -298,8 +298,8 @@ final class MassCancelRun {
 
     /** A site that may log nothing fills nothing, and runs its deferred cancels first. */
     private void checkComplete(TestSite site) {
-        boolean isJoining = site.engine.isRetired(site.site, site.engine.getIncarnation(site.site))
-                || (site.engine.isAdmitted(site.site, 1) && site.engine.getIncarnation(site.site) == 0);
+        boolean isJoining = site.engine.getShipping().isRetired(site.site, site.engine.getIncarnation(site.site))
+                || (site.engine.getShipping().isAdmitted(site.site, 1) && site.engine.getIncarnation(site.site) == 0);
         if (!site.stamping || isJoining) {
             return;
         }
@@ -324,7 +324,8 @@ final class MassCancelRun {
             assertThat(isLive).as("CONVERGED: %s", target).isFalse();
             assertThat(venue.getSites())
                     .as("CONVERGED: %s", target)
-                    .noneMatch(site -> site.engine.hasPosting(DEALER, target.requestId(), target.instrumentId()));
+                    .noneMatch(site ->
+                            site.engine.getShipping().hasPosting(DEALER, target.requestId(), target.instrumentId()));
             outcomes.add(Outcome.ENDED);
         } else if (withdrawingSite != null && venue.getSites().contains(withdrawingSite)) {
             assertThat(isLive).as("WITHDRAWN: %s", target).isFalse();
@@ -372,10 +373,10 @@ final class MassCancelRun {
 
     private static boolean isLive(TestSite site, Target target) {
         return target.isPosting()
-                ? site.engine.getPostingQuotas(target.instrumentId(), 0, Integer.MAX_VALUE).stream()
+                ? site.engine.getQueries().getPostingQuotas(target.instrumentId(), 0, Integer.MAX_VALUE).stream()
                         .anyMatch(quota ->
                                 quota.requestId() == target.requestId() && quota.state() == PostingState.ACTIVE)
-                : site.engine.isFillable(DEALER, target.requestId(), target.instrumentId());
+                : site.engine.getQueries().isFillable(DEALER, target.requestId(), target.instrumentId());
     }
 
     private void recordDelivery(TestSite site, MassCancel massCancel) {

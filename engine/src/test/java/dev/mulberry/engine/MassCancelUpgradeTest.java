@@ -24,7 +24,7 @@ class MassCancelUpgradeTest extends Rules5Fixture {
         c.offer(1, 90);
         c.importFrom(a);
         c.runDueWork();
-        assertThat(c.engine.isFillable(DEALER, 1, INSTRUMENT)).isFalse();
+        assertThat(c.engine.getQueries().isFillable(DEALER, 1, INSTRUMENT)).isFalse();
         c.offer(2, 90);
 
         cancelAll(c, CANCEL_ID);
@@ -62,7 +62,7 @@ class MassCancelUpgradeTest extends Rules5Fixture {
         sendAhead(a, b);
         sendAhead(b, c);
 
-        assertThat(c.engine.isFillable(DEALER, 1, INSTRUMENT)).isFalse();
+        assertThat(c.engine.getQueries().isFillable(DEALER, 1, INSTRUMENT)).isFalse();
         venue.advance(5000);
         c.offer(2, 90);
         assertThat(convergeAndListPostingIds()).containsExactly(2L);

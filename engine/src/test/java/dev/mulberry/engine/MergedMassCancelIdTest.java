@@ -25,7 +25,7 @@ class MergedMassCancelIdTest extends Rules5Fixture {
     void postingEndsEverywhereAfterBothMassCancelsAreMerged() {
         postAndReconnect(/* otherMassCancelCount= */ 8);
 
-        assertThat(venue.getSites()).allMatch(site -> site.engine.getPostingCount() == 0);
+        assertThat(venue.getSites()).allMatch(site -> site.engine.getQueries().getPostingCount() == 0);
     }
 
     private void postAndReconnect(int otherMassCancelCount) {

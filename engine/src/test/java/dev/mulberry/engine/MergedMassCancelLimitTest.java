@@ -36,6 +36,6 @@ class MergedMassCancelLimitTest {
         a.offer(POSTING_ID, 90);
         b.importFrom(a);
         b.runDueWork();
-        return b.engine.isFillable(DEALER, POSTING_ID, TestSite.INSTRUMENT);
+        return b.engine.getQueries().isFillable(DEALER, POSTING_ID, TestSite.INSTRUMENT);
     }
 }

@@ -27,7 +27,7 @@ class PostingCloseTest extends ThreeSiteFixture {
         for (TestSite site : venue.getSites()) {
             assertThat(countOwnEvents(site, EventType.CANCEL_PENDING)).isZero();
             assertThat(countOwnEvents(site, EventType.CANCELLED)).isEqualTo(POSTING_COUNT / 3);
-            assertThat(site.engine.getPostingCount()).isZero();
+            assertThat(site.engine.getQueries().getPostingCount()).isZero();
         }
     }
 
@@ -71,12 +71,14 @@ class PostingCloseTest extends ThreeSiteFixture {
         venue.advance(TestVenue.ROUND_TRIP_MILLIS);
         venue.setIsolated(c.site, true);
         venue.advance(10_000);
-        assertThat(a.engine.getPostingCount()).isOne();
+        assertThat(a.engine.getQueries().getPostingCount()).isOne();
 
         retireSite(c, a);
         venue.advancePastTimeouts();
 
-        assertThat(List.of(a.engine.getPostingCount(), b.engine.getPostingCount()))
+        assertThat(List.of(
+                        a.engine.getQueries().getPostingCount(),
+                        b.engine.getQueries().getPostingCount()))
                 .containsOnly(0);
     }
 

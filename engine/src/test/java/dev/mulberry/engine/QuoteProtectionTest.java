@@ -35,7 +35,7 @@ class QuoteProtectionTest {
 
         assertThat(buy(TimeInForce.IOC, 1)).isZero();
         site.runDueWork();
-        assertThat(site.engine.getPostingCount()).isZero();
+        assertThat(site.engine.getQueries().getPostingCount()).isZero();
     }
 
     @Test
@@ -86,7 +86,8 @@ class QuoteProtectionTest {
         site.stamping = true;
 
         assertThat(buy(TimeInForce.IOC, 1)).isZero();
-        assertThat(site.engine.getQuoteProtections().getReportedCount(DEALER)).isZero();
+        assertThat(site.engine.getControls().getQuoteProtections().getReportedCount(DEALER))
+                .isZero();
     }
 
     @Test
@@ -95,7 +96,7 @@ class QuoteProtectionTest {
         site.commit(site.commands.writeQuoteProtection(0, DEALER, 0, 0));
 
         assertThat(buy(TimeInForce.IOC, 500) + buy(TimeInForce.IOC, 500)).isEqualTo(1000);
-        assertThat(site.engine.getQuoteProtections().isActive()).isFalse();
+        assertThat(site.engine.getControls().getQuoteProtections().isActive()).isFalse();
     }
 
     private void postOffer(long quantity) {

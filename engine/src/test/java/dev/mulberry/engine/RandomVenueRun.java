@@ -182,7 +182,8 @@ final class RandomVenueRun {
     private void checkMinFillQuantity() {
         for (int instrumentId = 0; minFillQuantity > 0 && instrumentId < INSTRUMENT_COUNT; instrumentId++) {
             for (TestSite site : venue.getSites()) {
-                for (PostingQuota quota : site.engine.getPostingQuotas(instrumentId, 0, Integer.MAX_VALUE)) {
+                for (PostingQuota quota :
+                        site.engine.getQueries().getPostingQuotas(instrumentId, 0, Integer.MAX_VALUE)) {
                     assertThat(Stream.concat(Stream.of(quota.shares().get(site.site)), quota.reserves().stream()))
                             .as("share and reserves of %s at site %d", quota, site.site)
                             .allMatch(quantity -> quantity == 0 || quantity >= minFillQuantity);
@@ -230,7 +231,7 @@ final class RandomVenueRun {
     }
 
     private void replacePosting(TestSite site, int instrumentId) {
-        for (PostingQuota posting : site.engine.getPostingQuotas(instrumentId, 0, 1)) {
+        for (PostingQuota posting : site.engine.getQueries().getPostingQuotas(instrumentId, 0, 1)) {
             Target replacement = new Target(posting.accountId(), ++lastRequestId, instrumentId);
             long quantity = posting.issued() - posting.filled() - posting.retired();
             site.commit(
@@ -253,7 +254,7 @@ final class RandomVenueRun {
     private void forwardPendingCancels(TestSite source) {
         TestSite receiver = getLiveSites().get(random.nextInt(getLiveSites().size()));
         List<PendingCancel> cancels = new ArrayList<>();
-        source.engine.scanPendingCancels(receiver.site, 0, Integer.MAX_VALUE, cancels);
+        source.engine.getShipping().scanPendingCancels(receiver.site, 0, Integer.MAX_VALUE, cancels);
         cancels.forEach(cancel -> receiver.commit(receiver.commands.writeEarlyCancel(
                 cancel.accountId(), cancel.requestId(), cancel.instrumentId(), cancel.targetRequestId())));
     }
@@ -392,8 +393,13 @@ final class RandomVenueRun {
 
     /** Waits for the timers too, except under the static policy, whose resting orders poll without end. */
     private void awaitSilence() {
-        boolean mustReachNoDeadline =
-                getLiveSites().getFirst().engine.getPolicySettings().policy() != PolicyKind.STATIC;
+        boolean mustReachNoDeadline = getLiveSites()
+                        .getFirst()
+                        .engine
+                        .getControls()
+                        .getPolicySettings()
+                        .policy()
+                != PolicyKind.STATIC;
         int eventCount = -1;
         for (int round = 0; eventCount < createdEvents.size() || (mustReachNoDeadline && hasDeadline()); round++) {
             assertThat(round)
@@ -407,7 +413,7 @@ final class RandomVenueRun {
     private void checkConvergence() {
         ShardEngine reference = getLiveSites().getFirst().engine;
         for (TestSite site : getLiveSites()) {
-            assertThat(site.engine.getPendingRequestCount())
+            assertThat(site.engine.getQueries().getPendingRequestCount())
                     .as("pending requests at site %d", site.site)
                     .isZero();
             assertThat(site.engine.getFrontier()).isEqualTo(reference.getFrontier());
@@ -416,9 +422,9 @@ final class RandomVenueRun {
                 assertThat(site.engine.getCutoffIndex(origin, 0)).isEqualTo(reference.getCutoffIndex(origin, 0));
             }
             for (int instrumentId = 0; instrumentId < INSTRUMENT_COUNT; instrumentId++) {
-                assertThat(site.engine.getPostingQuotas(instrumentId, 0, Integer.MAX_VALUE))
+                assertThat(site.engine.getQueries().getPostingQuotas(instrumentId, 0, Integer.MAX_VALUE))
                         .containsExactlyInAnyOrderElementsOf(
-                                reference.getPostingQuotas(instrumentId, 0, Integer.MAX_VALUE));
+                                reference.getQueries().getPostingQuotas(instrumentId, 0, Integer.MAX_VALUE));
             }
         }
     }
@@ -440,7 +446,7 @@ final class RandomVenueRun {
 
         for (TestSite site : getLiveSites()) {
             IntStream.range(0, INSTRUMENT_COUNT)
-                    .forEach(instrumentId -> assertThat(site.engine.getPostingQuotas(instrumentId, 0, 9))
+                    .forEach(instrumentId -> assertThat(site.engine.getQueries().getPostingQuotas(instrumentId, 0, 9))
                             .as("unsold postings")
                             .isEmpty());
         }
@@ -449,7 +455,8 @@ final class RandomVenueRun {
                         buyer.commands.writeMassCancel(accountId, ++lastRequestId, Protocol.ALL_INSTRUMENTS)));
         awaitSilence();
         getLiveSites()
-                .forEach(site -> assertThat(site.engine.getWaitingOrderCount()).isZero());
+                .forEach(site -> assertThat(site.engine.getQueries().getWaitingOrderCount())
+                        .isZero());
     }
 
     private void checkHistory() {

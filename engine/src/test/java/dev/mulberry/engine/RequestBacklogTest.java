@@ -83,6 +83,6 @@ class RequestBacklogTest extends ThreeSiteFixture {
     }
 
     private static void assertNothingPending(TestSite... sites) {
-        assertThat(sites).allMatch(site -> site.engine.getPendingRequestCount() == 0);
+        assertThat(sites).allMatch(site -> site.engine.getQueries().getPendingRequestCount() == 0);
     }
 }

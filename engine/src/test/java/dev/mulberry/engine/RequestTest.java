@@ -35,7 +35,7 @@ class RequestTest {
         site.offer(5, 100);
         site.offer(4, 100);
 
-        assertThat(site.engine.getPostingCount()).isEqualTo(2);
+        assertThat(site.engine.getQueries().getPostingCount()).isEqualTo(2);
     }
 
     @Test
@@ -46,7 +46,7 @@ class RequestTest {
         site.commit(site.commands.writePost(TestSite.DEALER, 1, TestSite.INSTRUMENT + 1, Side.SELL, 1, 1, 0, 0));
 
         assertThat(site.refusals).containsExactly(Reason.REQUEST_ID_REUSED);
-        assertThat(site.engine.getPostingCount()).isEqualTo(2);
+        assertThat(site.engine.getQueries().getPostingCount()).isEqualTo(2);
     }
 
     @Test
@@ -101,7 +101,7 @@ class RequestTest {
         site.offer(1, price, quantity, minQuantity);
 
         assertThat(site.findLastAnswer(1).getReason()).isEqualTo(expected);
-        assertThat(site.engine.getPostingCount()).isZero();
+        assertThat(site.engine.getQueries().getPostingCount()).isZero();
     }
 
     @Test
@@ -135,7 +135,7 @@ class RequestTest {
         site.commit(site.commands.writeDisableAccount(1, TestSite.DEALER, true));
         site.offer(2, 10);
 
-        assertThat(site.engine.getPostingCount()).isZero();
+        assertThat(site.engine.getQueries().getPostingCount()).isZero();
         assertThat(site.findLastAnswer(2).getReason()).isEqualTo(Reason.ACCOUNT_DISABLED);
     }
 }

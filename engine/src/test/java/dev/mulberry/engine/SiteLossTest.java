@@ -88,7 +88,7 @@ class SiteLossTest extends ThreeSiteFixture {
 
         assertThat(b.buyLocally(3, 30)).isZero();
         assertThat(a.findAnswerTypes(2)).containsExactly(EventType.CANCEL_PENDING, EventType.CANCELLED);
-        assertThat(a.engine.getPostingCount()).isZero();
+        assertThat(a.engine.getQueries().getPostingCount()).isZero();
     }
 
     @Test

@@ -22,9 +22,11 @@ final class SiteSnapshotAssertions {
             assertThat(adopted.getRunningHash(site)).isEqualTo(imported.getRunningHash(site));
             assertThat(adopted.getIncarnation(site)).isEqualTo(imported.getIncarnation(site));
         }
-        assertThat(adopted.getPostingCount()).isEqualTo(imported.getPostingCount());
-        assertThat(adopted.getPendingRequestCount()).isEqualTo(imported.getPendingRequestCount());
-        assertThat(adopted.getWaitingOrderCount()).isZero();
+        assertThat(adopted.getQueries().getPostingCount())
+                .isEqualTo(imported.getQueries().getPostingCount());
+        assertThat(adopted.getQueries().getPendingRequestCount())
+                .isEqualTo(imported.getQueries().getPendingRequestCount());
+        assertThat(adopted.getQueries().getWaitingOrderCount()).isZero();
         assertThat(listOrders(adopted)).containsExactlyInAnyOrderElementsOf(listOrders(imported));
         for (int instrumentId = 0; instrumentId < instrumentCount; instrumentId++) {
             assertThat(listBalances(adopted, instrumentId)).isEqualTo(listBalances(imported, instrumentId));
@@ -36,8 +38,10 @@ final class SiteSnapshotAssertions {
         for (TestSite.LoggedEvent logged : replacement.getLog(replacement.site)) {
             Event event = logged.event();
             if (event.hasFlag(Event.FLAG_FIRST) || event.getType() == EventType.POSTED) {
-                assertThat(replacement.engine.mayHaveRun(
-                                event.getAccountId(), event.getRequestId(), event.getInstrumentId()))
+                assertThat(replacement
+                                .engine
+                                .getQueries()
+                                .mayHaveRun(event.getAccountId(), event.getRequestId(), event.getInstrumentId()))
                         .as("the request of %s may have run", event)
                         .isTrue();
             }
@@ -56,7 +60,7 @@ final class SiteSnapshotAssertions {
 
     /** A posting applies a closure lazily, so this compares only what the closure leaves unchanged, and the order. */
     private static List<List<Long>> listBalances(ShardEngine engine, int instrumentId) {
-        return engine.getPostingQuotas(instrumentId, 0, Integer.MAX_VALUE).stream()
+        return engine.getQueries().getPostingQuotas(instrumentId, 0, Integer.MAX_VALUE).stream()
                 .map(quota ->
                         List.of(quota.requestId(), quota.price(), quota.issued(), quota.filled(), quota.retired()))
                 .toList();
@@ -65,7 +69,12 @@ final class SiteSnapshotAssertions {
     private static List<OpenRequest> listOrders(ShardEngine engine) {
         OpenRequests.Selection all =
                 new OpenRequests.Selection(OpenRequests.ALL_ACCOUNTS, _ -> true, Protocol.ALL_INSTRUMENTS);
-        return engine.getOpenRequests().readPage(all, 0, Integer.MAX_VALUE, Integer.MAX_VALUE).requests().stream()
+        return engine
+                .getQueries()
+                .getOpenRequests()
+                .readPage(all, 0, Integer.MAX_VALUE, Integer.MAX_VALUE)
+                .requests()
+                .stream()
                 .filter(request -> request.kind() == RequestKind.ORDER)
                 .toList();
     }

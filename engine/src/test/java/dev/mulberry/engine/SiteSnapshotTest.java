@@ -97,9 +97,12 @@ class SiteSnapshotTest {
 
         assertThat(replacement.getQuota(1).inDoubt()).isEqualTo(25);
         assertThat(replacement.buyLocally(30_000, 1)).isZero();
-        assertThat(replacement.engine.mayHaveRun(TRADER, 10, INSTRUMENT)).isTrue();
-        assertThat(replacement.engine.mayHaveRun(TRADER, 20_000, INSTRUMENT)).isTrue();
-        assertThat(replacement.engine.mayHaveRun(TRADER, 11, INSTRUMENT)).isFalse();
+        assertThat(replacement.engine.getQueries().mayHaveRun(TRADER, 10, INSTRUMENT))
+                .isTrue();
+        assertThat(replacement.engine.getQueries().mayHaveRun(TRADER, 20_000, INSTRUMENT))
+                .isTrue();
+        assertThat(replacement.engine.getQueries().mayHaveRun(TRADER, 11, INSTRUMENT))
+                .isFalse();
     }
 
     @Test
@@ -114,8 +117,10 @@ class SiteSnapshotTest {
         TestSite second = replaceSite(venue, 0);
         assertThat(second.tryAdoptSnapshot(first, 1)).isTrue();
 
-        assertThat(second.engine.mayHaveRun(TRADER, 10, INSTRUMENT)).isTrue();
-        assertThat(second.engine.mayHaveRun(TRADER, 11, INSTRUMENT)).isFalse();
+        assertThat(second.engine.getQueries().mayHaveRun(TRADER, 10, INSTRUMENT))
+                .isTrue();
+        assertThat(second.engine.getQueries().mayHaveRun(TRADER, 11, INSTRUMENT))
+                .isFalse();
     }
 
     @Test

@@ -299,7 +299,7 @@ final class TestSite implements EngineListener {
     }
 
     PostingQuota getQuota(long postingRequestId) {
-        return engine.getPostingQuotas(INSTRUMENT, 0, Integer.MAX_VALUE).stream()
+        return engine.getQueries().getPostingQuotas(INSTRUMENT, 0, Integer.MAX_VALUE).stream()
                 .filter(quota -> quota.requestId() == postingRequestId)
                 .findFirst()
                 .orElseThrow();

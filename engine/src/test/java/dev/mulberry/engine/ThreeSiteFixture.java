@@ -55,10 +55,11 @@ abstract class ThreeSiteFixture {
         venue.getSites().forEach(site -> venue.setIsolated(site.site, false));
         // A posting that only a third site has stopped is cancelled after 5 s.
         venue.advance(7000);
-        List<PostingQuota> quotas = a.engine.getPostingQuotas(INSTRUMENT, 0, Integer.MAX_VALUE);
+        List<PostingQuota> quotas = a.engine.getQueries().getPostingQuotas(INSTRUMENT, 0, Integer.MAX_VALUE);
         assertThat(venue.getSites())
-                .allSatisfy(site -> assertThat(site.engine.getPostingQuotas(INSTRUMENT, 0, Integer.MAX_VALUE))
-                        .containsExactlyInAnyOrderElementsOf(quotas));
+                .allSatisfy(
+                        site -> assertThat(site.engine.getQueries().getPostingQuotas(INSTRUMENT, 0, Integer.MAX_VALUE))
+                                .containsExactlyInAnyOrderElementsOf(quotas));
         return quotas.stream().map(PostingQuota::requestId).toList();
     }
 
@@ -68,7 +69,7 @@ abstract class ThreeSiteFixture {
      */
     static List<PendingMassCancel> sendAhead(TestSite source, TestSite receiver) {
         List<PendingMassCancel> copies = new ArrayList<>();
-        source.engine.scanPendingMassCancels(receiver.site, 0, Integer.MAX_VALUE, copies);
+        source.engine.getShipping().scanPendingMassCancels(receiver.site, 0, Integer.MAX_VALUE, copies);
         copies.forEach(copy -> receiver.commit(receiver.commands.writeEarlyMassCancel(copy)));
         return copies;
     }

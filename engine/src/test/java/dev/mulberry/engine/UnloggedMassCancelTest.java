@@ -35,7 +35,7 @@ class UnloggedMassCancelTest extends Rules5Fixture {
         b.offer(REQUEST_ID, 90);
         healSite(a);
 
-        assertThat(b.engine.getPostingCount()).isOne();
+        assertThat(b.engine.getQueries().getPostingCount()).isOne();
         assertThat(b.refusals).containsExactly(Reason.NOT_CAUGHT_UP);
     }
 
@@ -47,7 +47,7 @@ class UnloggedMassCancelTest extends Rules5Fixture {
         b.buy(REQUEST_ID, TimeInForce.DAY, 5);
         healSite(a);
 
-        assertThat(b.engine.getWaitingOrderCount()).isOne();
+        assertThat(b.engine.getQueries().getWaitingOrderCount()).isOne();
         assertThat(b.refusals).containsExactly(Reason.NOT_CAUGHT_UP);
     }
 
@@ -69,7 +69,7 @@ class UnloggedMassCancelTest extends Rules5Fixture {
 
         b.offer(REQUEST_ID, 90);
 
-        assertThat(b.engine.getPostingCount()).isOne();
+        assertThat(b.engine.getQueries().getPostingCount()).isOne();
     }
 
     @Test
@@ -124,7 +124,7 @@ class UnloggedMassCancelTest extends Rules5Fixture {
         venue.advance(6000);
 
         assertThat(b.sumFills(REQUEST_ID)).isZero();
-        assertThat(c.engine.getPostingCount()).isZero();
+        assertThat(c.engine.getQueries().getPostingCount()).isZero();
     }
 
     @Test
@@ -137,7 +137,7 @@ class UnloggedMassCancelTest extends Rules5Fixture {
         healSite(a);
 
         assertThat(b.findEvents(EventType.ORDER_CANCELLED)).isEmpty();
-        assertThat(b.engine.getWaitingOrderCount()).isOne();
+        assertThat(b.engine.getQueries().getWaitingOrderCount()).isOne();
     }
 
     @ParameterizedTest
@@ -158,7 +158,7 @@ class UnloggedMassCancelTest extends Rules5Fixture {
         b.commit(0);
         healSite(a);
 
-        assertThat(b.engine.getWaitingOrderCount()).isOne();
+        assertThat(b.engine.getQueries().getWaitingOrderCount()).isOne();
         assertThat(b.duplicateIndexes).hasSize(expectedDuplicateCount);
     }
 
@@ -171,7 +171,7 @@ class UnloggedMassCancelTest extends Rules5Fixture {
         b.commit(b.commands.writeMassCancel(TRADER, CANCEL_ID, ALL_INSTRUMENTS));
         retireSite(a, b);
 
-        assertThat(c.engine.getWaitingOrderCount()).isZero();
+        assertThat(c.engine.getQueries().getWaitingOrderCount()).isZero();
     }
 
     @ParameterizedTest
@@ -185,7 +185,7 @@ class UnloggedMassCancelTest extends Rules5Fixture {
         b.commit(b.commands.writeEarlyMassCancel(new PendingMassCancel(
                 TRADER, CANCEL_ID, ALL_INSTRUMENTS, c.engine.getLastTimestamp(c.site), followsTombstone)));
 
-        assertThat(b.engine.getWaitingOrderCount()).isOne();
+        assertThat(b.engine.getQueries().getWaitingOrderCount()).isOne();
     }
 
     private void sendMassCancelAhead(int accountId, long requestId, int instrumentId) {

@@ -101,7 +101,7 @@ class WholeFillTest extends ThreeSiteFixture {
         venue.advance(TestVenue.ROUND_TRIP_MILLIS + 10);
 
         assertThat(venue.getSites())
-                .allMatch(site -> site.engine.getWaitingOrderCount() == 0)
+                .allMatch(site -> site.engine.getQueries().getWaitingOrderCount() == 0)
                 .extracting(site -> listFills(site, orderIds.get(site.site)).size())
                 .containsExactlyInAnyOrder(1, 1, 0);
     }

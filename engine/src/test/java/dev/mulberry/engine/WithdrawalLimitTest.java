@@ -51,7 +51,7 @@ class WithdrawalLimitTest {
 
         a.offer(1, 90);
 
-        assertThat(a.engine.getPostingQuotas(INSTRUMENT, 0, 10)).isEmpty();
+        assertThat(a.engine.getQueries().getPostingQuotas(INSTRUMENT, 0, 10)).isEmpty();
     }
 
     @Test
@@ -131,6 +131,6 @@ class WithdrawalLimitTest {
         venue.setIsolated(c.site, false);
         venue.advance(6000);
 
-        assertThat(a.engine.getPostingQuotas(INSTRUMENT, 0, 10)).isEmpty();
+        assertThat(a.engine.getQueries().getPostingQuotas(INSTRUMENT, 0, 10)).isEmpty();
     }
 }

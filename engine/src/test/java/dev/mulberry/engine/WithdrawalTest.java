@@ -87,7 +87,7 @@ class WithdrawalTest extends ThreeSiteFixture {
         advancePastRemoteCancelTimeout();
 
         assertLiveCounts(1, 0);
-        assertThat(a.engine.isFillable(DEALER, 2, INSTRUMENT)).isTrue();
+        assertThat(a.engine.getQueries().isFillable(DEALER, 2, INSTRUMENT)).isTrue();
     }
 
     @ParameterizedTest
@@ -168,7 +168,7 @@ class WithdrawalTest extends ThreeSiteFixture {
         c.stamping = true;
         c.runDueWork();
 
-        assertThat(c.engine.isFillable(DEALER, 1, INSTRUMENT)).isFalse();
+        assertThat(c.engine.getQueries().isFillable(DEALER, 1, INSTRUMENT)).isFalse();
         healSite(c);
         advancePastRemoteCancelTimeout();
         assertLiveCounts(1, 0);
@@ -214,19 +214,19 @@ class WithdrawalTest extends ThreeSiteFixture {
         postOffers(site, LARGE_ROW_COUNT);
         site.commit(withdrawal.applyAsInt(site.commands));
         site.restartFromSnapshot();
-        assertThat(site.engine.getPostingQuotas(INSTRUMENT, 0, LARGE_ROW_COUNT))
+        assertThat(site.engine.getQueries().getPostingQuotas(INSTRUMENT, 0, LARGE_ROW_COUNT))
                 .extracting(PostingQuota::state)
                 .containsOnly(PostingState.CANCEL_PENDING);
         site.buy(HUGE_ID, TimeInForce.FOK, 2);
         site.buy(HUGE_ID + 1, TimeInForce.DAY, 5);
-        assertThat(site.engine.getPostingCount()).isPositive();
+        assertThat(site.engine.getQueries().getPostingCount()).isPositive();
         site.commit(site.commands.writePost(OTHER_DEALER, HUGE_ID + 2, INSTRUMENT, Side.SELL, PRICE, 5, 0, 0));
         site.runDueWork();
 
         assertThat(site.findEvents(EventType.FILL))
                 .extracting(Event::getPostingAccountId)
                 .containsExactly(OTHER_DEALER);
-        assertThat(site.engine.getPostingCount()).isZero();
+        assertThat(site.engine.getQueries().getPostingCount()).isZero();
     }
 
     @ParameterizedTest
@@ -238,11 +238,11 @@ class WithdrawalTest extends ThreeSiteFixture {
         }
         site.commit(withdrawal.applyAsInt(site.commands));
         site.offer(HUGE_ID, 90);
-        assertThat(site.engine.getWaitingOrderCount()).isPositive();
+        assertThat(site.engine.getQueries().getWaitingOrderCount()).isPositive();
         site.runDueWork();
 
         assertThat(site.findEvents(EventType.FILL)).isEmpty();
-        assertThat(site.engine.getWaitingOrderCount()).isZero();
+        assertThat(site.engine.getQueries().getWaitingOrderCount()).isZero();
     }
 
     @ParameterizedTest
@@ -259,7 +259,7 @@ class WithdrawalTest extends ThreeSiteFixture {
         retireSite(b, a);
         advancePastRemoteCancelTimeout();
 
-        assertThat(c.engine.getPostingCount()).isZero();
+        assertThat(c.engine.getQueries().getPostingCount()).isZero();
     }
 
     @Test
@@ -275,7 +275,7 @@ class WithdrawalTest extends ThreeSiteFixture {
         advancePastRemoteCancelTimeout();
 
         assertThat(b.findEvents(EventType.FILL)).isEmpty();
-        assertThat(c.engine.getPostingCount()).isZero();
+        assertThat(c.engine.getQueries().getPostingCount()).isZero();
     }
 
     @ParameterizedTest
@@ -292,7 +292,7 @@ class WithdrawalTest extends ThreeSiteFixture {
         advancePastRemoteCancelTimeout();
 
         assertLiveCounts(1, 0);
-        assertThat(a.engine.isFillable(DEALER, 3, INSTRUMENT)).isTrue();
+        assertThat(a.engine.getQueries().isFillable(DEALER, 3, INSTRUMENT)).isTrue();
         assertThat(c.findEvents(EventType.ACCOUNT_WITHDRAWN)).hasSize(1);
     }
 
@@ -304,11 +304,11 @@ class WithdrawalTest extends ThreeSiteFixture {
         b.importFrom(a);
         venue.setIsolated(a.site, true);
         retireSite(a, b);
-        assertThat(c.engine.getPostingCount()).isPositive();
+        assertThat(c.engine.getQueries().getPostingCount()).isPositive();
         assertThat(c.buyLocally(HUGE_ID, 1)).isZero();
         advancePastRemoteCancelTimeout();
 
-        assertThat(c.engine.getPostingCount()).isZero();
+        assertThat(c.engine.getQueries().getPostingCount()).isZero();
     }
 
     @Test
@@ -449,10 +449,10 @@ class WithdrawalTest extends ThreeSiteFixture {
 
     private void assertLiveCounts(int postingCount, int orderCount) {
         assertThat(venue.getSites())
-                .extracting(site -> site.engine.getPostingCount())
+                .extracting(site -> site.engine.getQueries().getPostingCount())
                 .containsOnly(postingCount);
         assertThat(venue.getSites().stream()
-                        .mapToInt(site -> site.engine.getWaitingOrderCount())
+                        .mapToInt(site -> site.engine.getQueries().getWaitingOrderCount())
                         .sum())
                 .isEqualTo(orderCount);
     }

@@ -72,7 +72,7 @@ class WorkBudgetTest {
         assertThat(site.sumFills(orderId)).isEqualTo(5);
         assertThat(site.buyLocally(++lastId, 3000)).isEqualTo(3000);
         runUntilIdle();
-        assertThat(site.engine.getWaitingOrderCount()).isEqualTo(256);
+        assertThat(site.engine.getQueries().getWaitingOrderCount()).isEqualTo(256);
         assertThat(site.maxEntryRowCount).isLessThan(MAX_ENTRY_ROWS);
     }
 
@@ -130,7 +130,8 @@ class WorkBudgetTest {
             site.commit(0);
         }
 
-        assertThat(site.engine.getBookLevels(INSTRUMENT, Side.SELL, 1)).isEmpty();
+        assertThat(site.engine.getQueries().getBookLevels(INSTRUMENT, Side.SELL, 1))
+                .isEmpty();
         assertThat(site.findEvents(EventType.CANCEL_PENDING).size()
                         + site.findEvents(EventType.CANCELLED).size())
                 .isGreaterThanOrEqualTo(1000);

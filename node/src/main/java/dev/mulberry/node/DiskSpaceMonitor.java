@@ -45,18 +45,19 @@ final class DiskSpaceMonitor implements PeriodicService {
     }
 
     List<String> listProblems() {
-        return node.isImportPaused() ? List.of(PAUSE_PROBLEM) : List.of();
+        return node.getDisk().isImportPaused() ? List.of(PAUSE_PROBLEM) : List.of();
     }
 
     private void onUsableBytes(long usableBytes) {
         boolean importPaused = node.getTopology().getSiteCount() > 1
                 && usableBytes < node.getSettings().scaleSize(MIN_IMPORT_BYTES, 1);
-        if (importPaused && !node.isImportPaused()) {
+        if (importPaused && !node.getDisk().isImportPaused()) {
             LOGGER.warn("This node has {} bytes left: {}", usableBytes, PAUSE_PROBLEM);
         }
-        node.setImportPaused(importPaused);
-        node.setDiskReserveExhausted(usableBytes < node.getSettings().scaleSize(MIN_OPTIONAL_SNAPSHOT_BYTES, 1));
-        node.setDiskNearlyFull(usableBytes < node.getSettings().scaleSize(RESERVED_BYTES, 1));
+        node.getDisk().setImportPaused(importPaused);
+        node.getDisk()
+                .setDiskReserveExhausted(usableBytes < node.getSettings().scaleSize(MIN_OPTIONAL_SNAPSHOT_BYTES, 1));
+        node.getDisk().setDiskNearlyFull(usableBytes < node.getSettings().scaleSize(RESERVED_BYTES, 1));
         nextCheckNanos = loop.getTimeSource().getMonotonicNanos() + CHECK_INTERVAL_NANOS;
     }
 }

@@ -194,8 +194,8 @@ public final class Node {
         return replicas.size() == context.getTopology().getGroups().length
                 && context.getReferenceData().isLoaded()
                 && !context.getReferenceData().isOwnInstallationRetired()
-                && !context.isSiteReplaced()
-                && !context.isBootstrapUndecided()
+                && !context.getSiteState().isSiteReplaced()
+                && !context.getSiteState().isBootstrapUndecided()
                 && context.getClockGuard().hasReference()
                 && replicas.stream()
                         .filter(ReplicaStatus::member)

@@ -237,7 +237,7 @@ public final class ServerProcess {
         server.listenForClients(
                 new InetSocketAddress(bindHost, configuration.addresses().clientPort()));
         // In a new cluster every node is cold, and deferring to the first warm one would only move leaders twice.
-        server.getNode().getContext().setWarmingUp(!bootstrapped);
+        server.getNode().getContext().getHealth().setWarmingUp(!bootstrapped);
         CertificateExpiry expiry = new CertificateExpiry(server.getTls().certificateExpiry());
         server.getNode().addProblemSource(() -> expiry.listProblems(getWallTime(environment.timeSource())));
         server.getNode().addProblemSource(ntpClient::listProblems);
@@ -278,7 +278,7 @@ public final class ServerProcess {
         Posix.shortenAllTimeSlices();
         server.getLoops().assignCpus(chooseCpus());
         server.getLogWriter().assignCpus(configuration.cpus().logWriterCpus());
-        server.getNode().getContext().setWarmingUp(false);
+        server.getNode().getContext().getHealth().setWarmingUp(false);
     }
 
     /** A node without configured CPUs divides the machine's among its threads, unless it is known to share the machine. */
@@ -311,7 +311,7 @@ public final class ServerProcess {
 
     private static Readiness checkNode(NodeServer server, StallDetector stalls, Instant now) {
         CertificateExpiry expiry = new CertificateExpiry(server.getTls().certificateExpiry());
-        server.getNode().getContext().setCertificateExpired(expiry.hasPassed(now));
+        server.getNode().getContext().getHealth().setCertificateExpired(expiry.hasPassed(now));
         OptionalInt stalledAddress = stalls.checkLoops();
         if (stalledAddress.isPresent()) {
             return Readiness.notReady("its loop " + Address.formatAddress(stalledAddress.getAsInt())
@@ -346,7 +346,7 @@ public final class ServerProcess {
 
     private static void shutDownNode(Node node) {
         handOverLeaderships(node);
-        node.getContext().beginShutdown();
+        node.getContext().getHealth().beginShutdown();
         try {
             Thread.sleep(ReplicaHost.SHUTDOWN_DELAY);
         } catch (InterruptedException e) {
@@ -357,7 +357,7 @@ public final class ServerProcess {
 
     private static void handOverLeaderships(Node node) {
         LOGGER.info("handing over leaderships before exit");
-        node.getContext().setDraining(true);
+        node.getContext().getHealth().setDraining(true);
         long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
         while (node.getReplicaStatuses().getStatuses().stream().anyMatch(ReplicaStatus::leader)
                 && System.nanoTime() - deadlineNanos < 0) {

@@ -45,8 +45,12 @@ class ControlPlaneTest {
 
         assertEveryNode(data -> data.findInstrument("NEW") != null && data.isHalted(0) && !data.isHalted(1));
         assertThat(simulation.getLiveSiteNames())
-                .allMatch(site ->
-                        simulation.awaitLeader(site, 0).getShard(0).getEngine().isHalted(0));
+                .allMatch(site -> simulation
+                        .awaitLeader(site, 0)
+                        .getShard(0)
+                        .getEngine()
+                        .getControls()
+                        .isHalted(0));
     }
 
     @Test

@@ -158,10 +158,10 @@ class FailoverStallTest {
         NodeContext context = node.getNode().getContext();
         LongAdder resumedSessions = context.getCounters().getCounter("gateway_sessions_resumed");
 
-        context.setWarmingUp(true);
+        context.getHealth().setWarmingUp(true);
         simulation.runFor(Duration.ofSeconds(40));
         assertThat(resumedSessions.sum()).isZero();
-        context.setWarmingUp(false);
+        context.getHealth().setWarmingUp(false);
         simulation.runFor(Duration.ofSeconds(20));
 
         assertThat(measureMaxLatency()).isLessThan(UNNOTICED_LATENCY);

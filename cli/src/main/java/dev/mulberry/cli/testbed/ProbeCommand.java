@@ -34,8 +34,9 @@ public final class ProbeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        System.out.println(
-                new HostProbe(duration, busyPercent, logMebibytes).measureHost(directory).formatSummary());
+        System.out.println(new HostProbe(duration, busyPercent, logMebibytes)
+                .measureHost(directory)
+                .formatSummary());
         return ExitCode.OK;
     }
 }

@@ -82,7 +82,7 @@ public final class AccessLog implements PeriodicService {
     }
 
     private boolean tryWriteRecords(Kind kind, List<AccessRecord> records) {
-        if (node.isDiskReserveExhausted()) {
+        if (node.getDisk().isDiskReserveExhausted()) {
             return false;
         }
         try {

@@ -79,7 +79,8 @@ public final class BackupVerifier {
                 }
             };
             try (HistoryReplayer replayer = replayShard(directory, shard, counter)) {
-                return new ShardTotals(fillCount[0], replayer.getEngine().getPostingCount());
+                return new ShardTotals(
+                        fillCount[0], replayer.getEngine().getQueries().getPostingCount());
             }
         });
         return new Summary(

@@ -40,8 +40,10 @@ final class AccountCommands {
         });
         control.registerEdit("accounts.disable", Scope.SITE_LEADER, (rows, changes) -> {
             Account account = findEditableAccount(rows.getFirst(), changes);
-            Optional<String> id =
-                    changes.disableAccount(account.id(), rows.getFirst().getText(1), node.getSiteRulesVersion());
+            Optional<String> id = changes.disableAccount(
+                    account.id(),
+                    rows.getFirst().getText(1),
+                    node.getSiteState().getSiteRulesVersion());
             return "disabled " + account.name() + WithdrawalIds.describeId(id);
         });
         control.registerEdit("accounts.enable", Scope.SITE_LEADER, (rows, changes) -> {
@@ -80,7 +82,7 @@ final class AccountCommands {
             }
             Account limited = firms.assignFirm(applySuspensionTimeout(applyLimits(account, row, 3), row, 6), row, 7);
             if ((role == AccountRole.VIEWER || !limited.firm().isNone())
-                    && node.getSiteRulesVersion() < FIRM_RULES_VERSION) {
+                    && node.getSiteState().getSiteRulesVersion() < FIRM_RULES_VERSION) {
                 throw new CommandException(
                         Reason.UNSUPPORTED_VERSION,
                         "account " + name

@@ -145,7 +145,8 @@ final class ChangeExchange {
      * changes: an order to retire its predecessor names every installation that the other sites know.
      */
     boolean isSiteAdmitted() {
-        return state.getData().getSiteState(node.getSite()).incarnation() >= node.getSiteIncarnation();
+        return state.getData().getSiteState(node.getSite()).incarnation()
+                >= node.getSiteState().getSiteIncarnation();
     }
 
     /**

@@ -203,7 +203,7 @@ public final class ControlLoop implements Loop {
 
     /** No other site imports the changes of a retired one. */
     private void requireActiveSite() {
-        if (node.isSiteReplaced() || state.getData().isOwnInstallationRetired()) {
+        if (node.getSiteState().isSiteReplaced() || state.getData().isOwnInstallationRetired()) {
             throw new CommandException(NodeId.formatName(node.getNodeId())
                     + " belongs to a retired site. Nothing changed; send the command to another site with --site");
         }
@@ -294,7 +294,7 @@ public final class ControlLoop implements Loop {
 
         long nowNanos = loop.getTimeSource().getMonotonicNanos();
         // The shards follow a retire order only under these rules.
-        node.raiseSiteRulesVersion(state.getMinRulesVersion());
+        node.getSiteState().raiseSiteRulesVersion(state.getMinRulesVersion());
         boolean idle = !group.hasUnappliedChanges();
         deadlineNanos = Math.min(deadlineNanos, exchange.poll(nowNanos));
         deadlineNanos = Math.min(deadlineNanos, writer.poll(nowNanos));

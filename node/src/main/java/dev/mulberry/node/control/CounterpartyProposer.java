@@ -37,7 +37,7 @@ final class CounterpartyProposer {
     /** The engine must have applied the proposals for other versions of {@code data}. */
     @SuppressWarnings("ReferenceEquality") // Unchanged permissions are the same object.
     void proposeDifference(ReferenceData data) {
-        if (shard.getNodeContext().getSiteRulesVersion() < Counterparties.FIRST_RULES_VERSION) {
+        if (shard.getNodeContext().getSiteState().getSiteRulesVersion() < Counterparties.FIRST_RULES_VERSION) {
             return;
         }
         int firmlessCount = data.getFirms().countAccounts(Firm.NONE);
@@ -56,14 +56,15 @@ final class CounterpartyProposer {
             proposedPermissions = data.getDealerPermissions();
         }
         // It comes last, because it admits the new accounts to trading.
-        if (hasNewAccounts && shard.getEngine().getCounterparties().getAccountCount() < proposedAccountCount) {
+        if (hasNewAccounts
+                && shard.getEngine().getControls().getCounterparties().getAccountCount() < proposedAccountCount) {
             proposeCommand(
                     commands.writeAccountFirms(data.getVersion(), proposedAccountCount, /* firstAccountId= */ 0));
         }
     }
 
     private void proposeFirms(ReferenceData data) {
-        Counterparties applied = shard.getEngine().getCounterparties();
+        Counterparties applied = shard.getEngine().getControls().getCounterparties();
         List<Account> accounts = data.getAccounts();
         for (int start = 0; start < accounts.size(); start += ACCOUNTS_PER_COMMAND) {
             List<Account> batch = accounts.subList(start, Math.min(accounts.size(), start + ACCOUNTS_PER_COMMAND));
@@ -78,6 +79,7 @@ final class CounterpartyProposer {
     private void proposeRule(long controlVersion, int dealerFirmId, DealerPermissions permissions) {
         BitSet exceptions = permissions.computeExceptions();
         if (!shard.getEngine()
+                .getControls()
                 .getCounterparties()
                 .hasDealerRule(dealerFirmId, permissions.blocksByDefault(), exceptions)) {
             proposeCommand(

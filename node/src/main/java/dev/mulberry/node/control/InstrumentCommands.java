@@ -90,10 +90,10 @@ final class InstrumentCommands {
     }
 
     static void requireRulesVersion(NodeContext node, int rulesVersion, String subject) {
-        if (node.getSiteRulesVersion() < rulesVersion) {
+        if (node.getSiteState().getSiteRulesVersion() < rulesVersion) {
             throw new CommandException(subject + " needs rules version " + rulesVersion
                     + ", which begins when every site is upgraded; this site has version "
-                    + node.getSiteRulesVersion());
+                    + node.getSiteState().getSiteRulesVersion());
         }
     }
 

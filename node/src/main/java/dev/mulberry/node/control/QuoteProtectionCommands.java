@@ -25,7 +25,7 @@ final class QuoteProtectionCommands {
 
     static void registerCommands(ControlLoop control, DealerCommands dealerCommands, NodeContext node) {
         dealerCommands.registerEdit("set-quote-protection", (dealer, row, changes) -> {
-            if (node.getSiteRulesVersion() < Counterparties.FIRST_RULES_VERSION) {
+            if (node.getSiteState().getSiteRulesVersion() < Counterparties.FIRST_RULES_VERSION) {
                 throw new CommandException(
                         Reason.UNSUPPORTED_VERSION, "quote protection needs every node upgraded from 0.6.0");
             }

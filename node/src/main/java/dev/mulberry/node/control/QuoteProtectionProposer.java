@@ -40,7 +40,7 @@ final class QuoteProtectionProposer {
         if (data.getQuoteProtections() == proposedSettings) {
             return;
         }
-        QuoteProtections applied = shard.getEngine().getQuoteProtections();
+        QuoteProtections applied = shard.getEngine().getControls().getQuoteProtections();
         data.getQuoteProtections().forEach((accountId, setting) -> {
             if (setting != proposedSettings.get(accountId)
                     && !applied.hasLimit(accountId, setting.maxValue(), setting.intervalMillis())) {
@@ -62,7 +62,7 @@ final class QuoteProtectionProposer {
         }
         seenTriggerVersion = triggerVersion;
         retryNanos = Loop.NO_DEADLINE;
-        QuoteProtections applied = shard.getEngine().getQuoteProtections();
+        QuoteProtections applied = shard.getEngine().getControls().getQuoteProtections();
         int shardCount = shard.getNodeContext().getTopology().getShardCount();
         for (Dealer dealer : dealers.getDealers()) {
             int accountId = dealer.getAccountId();

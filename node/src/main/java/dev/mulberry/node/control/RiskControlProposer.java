@@ -27,13 +27,13 @@ final class RiskControlProposer {
         int shardCount = shard.getNodeContext().getTopology().getShardCount();
         for (int id = shard.getShardId(); id < data.getInstruments().size(); id += shardCount) {
             RiskRules rules = data.getRiskRules().getRules(id);
-            if (!shard.getEngine().hasValueRules(id, rules.maxOrderValue(), rules.priceType())) {
+            if (!shard.getEngine().getControls().hasValueRules(id, rules.maxOrderValue(), rules.priceType())) {
                 proposeCommand(
                         commands.writeValueRules(data.getVersion(), id, rules.maxOrderValue(), rules.priceType()));
             }
         }
         proposeUtcOffset(data);
-        Allowances allowances = shard.getEngine().getAllowances();
+        Allowances allowances = shard.getEngine().getControls().getAllowances();
         data.getDailyLimits().forEach((firmId, limit) -> {
             if (!limit.equals(allowances.getLimit(firmId))) {
                 proposeCommand(
@@ -52,7 +52,7 @@ final class RiskControlProposer {
 
     private void proposeUtcOffset(ReferenceData data) {
         if (data.getDailyLimits().isEmpty()
-                || data.getVersion() < shard.getEngine().getControlVersion()) {
+                || data.getVersion() < shard.getEngine().getControls().getControlVersion()) {
             return;
         }
         // Only the season matters. A shard must have the offset before its first limit, even without reference time.
@@ -61,7 +61,8 @@ final class RiskControlProposer {
                 .getRules()
                 .getOffset(Instant.EPOCH.plusNanos(wallNanos))
                 .getTotalSeconds();
-        if (offsetSeconds != shard.getEngine().getAllowances().getDays().getUtcOffsetSeconds()) {
+        if (offsetSeconds
+                != shard.getEngine().getControls().getAllowances().getDays().getUtcOffsetSeconds()) {
             proposeCommand(commands.writeTimeZone(data.getVersion(), offsetSeconds));
         }
     }

@@ -58,25 +58,29 @@ public final class RulesNegotiator implements PeriodicService {
         this.control = control;
         this.fileSystem = fileSystem;
         int recordedVersion = RulesVersionFile.loadVersion(fileSystem);
-        node.raiseSiteRulesVersion(recordedVersion);
-        storedVersion = node.getSiteRulesVersion();
-        node.setBootstrapUndecided(recordedVersion == RulesVersionFile.BOOTSTRAPPED);
+        node.getSiteState().raiseSiteRulesVersion(recordedVersion);
+        storedVersion = node.getSiteState().getSiteRulesVersion();
+        node.getSiteState().setBootstrapUndecided(recordedVersion == RulesVersionFile.BOOTSTRAPPED);
         control.registerCommand(
                 INITIAL_VERSION_COMMAND,
                 Scope.NODE,
                 _ -> CompletableFuture.completedFuture(
-                        node.isBootstrapUndecided() ? MAX_RULES_VERSION : node.getSiteRulesVersion()));
+                        node.getSiteState().isBootstrapUndecided()
+                                ? MAX_RULES_VERSION
+                                : node.getSiteState().getSiteRulesVersion()));
         control.registerCommand(VERSION_COMMAND, Scope.NODE, _ -> CompletableFuture.completedFuture(MAX_RULES_VERSION));
         control.registerCommand(
-                ACTIVE_VERSION_COMMAND, Scope.NODE, _ -> CompletableFuture.completedFuture(node.getSiteRulesVersion()));
-        control.addStatusSection("rules_version", node::getSiteRulesVersion);
+                ACTIVE_VERSION_COMMAND,
+                Scope.NODE,
+                _ -> CompletableFuture.completedFuture(node.getSiteState().getSiteRulesVersion()));
+        control.addStatusSection("rules_version", node.getSiteState()::getSiteRulesVersion);
         control.addStatusSection("max_rules_version", () -> MAX_RULES_VERSION);
     }
 
     @Override
     public long poll() {
-        raiseVersion(node.getSiteRulesVersion());
-        if (node.getSiteRulesVersion() == MAX_RULES_VERSION) {
+        raiseVersion(node.getSiteState().getSiteRulesVersion());
+        if (node.getSiteState().getSiteRulesVersion() == MAX_RULES_VERSION) {
             return NO_DEADLINE;
         }
         long nowNanos = loop.getTimeSource().getMonotonicNanos();
@@ -92,7 +96,7 @@ public final class RulesNegotiator implements PeriodicService {
                 .filter(nodeId -> !ProvisionalRetirements.isRetirementDecided(
                         node.getReferenceData(), node.getSite(), NodeId.getSite(nodeId)))
                 .toList();
-        if (node.isBootstrapUndecided()) {
+        if (node.getSiteState().isBootstrapUndecided()) {
             surveyBootstraps(nodeIds);
         }
         var _ = control.callNodes(nodeIds, SURVEY_INTERVAL, VERSION_COMMAND)
@@ -115,13 +119,14 @@ public final class RulesNegotiator implements PeriodicService {
                             if (failure == null && Integer.parseInt(version) >= MAX_RULES_VERSION) {
                                 newNodeIds.add(nodeId);
                             } else if (hasAnswered(failure)) {
-                                node.setBootstrapUndecided(false);
+                                node.getSiteState().setBootstrapUndecided(false);
                             }
                         }))
                 .toArray(CompletableFuture<?>[]::new);
         int[] controlVoters = node.getTopology().getInitialVoters(node.getSite(), Topology.CONTROL_GROUP);
         var _ = CompletableFuture.allOf(calls).whenComplete((_, _) -> {
-            if (node.isBootstrapUndecided() && Arrays.stream(controlVoters).allMatch(newNodeIds::contains)) {
+            if (node.getSiteState().isBootstrapUndecided()
+                    && Arrays.stream(controlVoters).allMatch(newNodeIds::contains)) {
                 raiseVersion(MAX_RULES_VERSION);
             }
         });
@@ -145,15 +150,15 @@ public final class RulesNegotiator implements PeriodicService {
                 .filter(id -> NodeId.getSite(id) == site)
                 .count();
         if (answerCount > node.getTopology().getReplicaCount() / 2) {
-            node.markRulesVersionReported();
+            node.getSiteState().markRulesVersionReported();
         }
     }
 
     private void raiseVersion(int rulesVersion) {
         if (rulesVersion > storedVersion && rulesVersion <= MAX_RULES_VERSION) {
             storedVersion = rulesVersion;
-            node.raiseSiteRulesVersion(rulesVersion);
-            node.setBootstrapUndecided(false);
+            node.getSiteState().raiseSiteRulesVersion(rulesVersion);
+            node.getSiteState().setBootstrapUndecided(false);
             loop.getBackgroundExecutor()
                     .execute(() -> RulesVersionFile.writeVersion(fileSystem, rulesVersion), () -> {});
         }

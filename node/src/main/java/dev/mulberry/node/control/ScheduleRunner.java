@@ -58,7 +58,7 @@ final class ScheduleRunner implements PeriodicService {
 
     private boolean isSiteActive() {
         return state.isInstallationComplete()
-                && !node.isSiteReplaced()
+                && !node.getSiteState().isSiteReplaced()
                 && !state.getData().isOwnInstallationRetired();
     }
 

@@ -75,8 +75,8 @@ final class ShardControlService implements ShardService {
     /** No request may precede the changes that the node has already reported as in force. */
     @Override
     public void onLeadershipGained() {
-        proposedVenueHalt = shard.getEngine().isHalted(Protocol.ALL_INSTRUMENTS);
-        proposedPreOpen = shard.getEngine().isPreOpen();
+        proposedVenueHalt = shard.getEngine().getControls().isHalted(Protocol.ALL_INSTRUMENTS);
+        proposedPreOpen = shard.getEngine().getControls().isPreOpen();
         setAwaitingControlState(!shard.getNodeContext().getReferenceData().isLoaded());
         poll(shard.getLoopContext().getTimeSource().getMonotonicNanos());
     }
@@ -102,7 +102,7 @@ final class ShardControlService implements ShardService {
         ReferenceData data = shard.getNodeContext().getReferenceData();
         boolean mustStop = closeDeadline.hasPassed(data.getScheduleState(), nowNanos) || isLeaseExpired;
         TradingPhase phase = mustStop ? TradingPhase.CLOSED : data.getPhase();
-        long appliedVersion = shard.getEngine().getControlVersion();
+        long appliedVersion = shard.getEngine().getControls().getControlVersion();
         appliedVersionConsumer.accept(appliedVersion);
         // The difference is taken against applied state, so the previous one must have been applied.
         if (data.getVersion() > appliedVersion && appliedVersion >= proposedVersion) {
@@ -130,7 +130,7 @@ final class ShardControlService implements ShardService {
         if (shardVersion > 0 && (mustStop || data.getVersion() == shardVersion)) {
             proposePhase(shardVersion, phase);
         }
-        if (mustStop && shardVersion > 0 && !shard.getEngine().isHalted(Protocol.ALL_INSTRUMENTS)) {
+        if (mustStop && shardVersion > 0 && !shard.getEngine().getControls().isHalted(Protocol.ALL_INSTRUMENTS)) {
             // After a pause, requests that arrived meanwhile precede the halt in the next entry.
             setAwaitingControlState(true);
         } else if (awaitingControlState && hasControlState(data, isLeaseExpired)) {
@@ -145,8 +145,10 @@ final class ShardControlService implements ShardService {
     private boolean hasControlState(ReferenceData data, boolean isLeaseExpired) {
         ShardEngine engine = shard.getEngine();
         return data.isLoaded()
-                ? engine.getControlVersion() >= data.getVersion()
-                : isLeaseExpired && engine.isHalted(Protocol.ALL_INSTRUMENTS) && !engine.isPreOpen();
+                ? engine.getControls().getControlVersion() >= data.getVersion()
+                : isLeaseExpired
+                        && engine.getControls().isHalted(Protocol.ALL_INSTRUMENTS)
+                        && !engine.getControls().isPreOpen();
     }
 
     private void setAwaitingControlState(boolean awaiting) {
@@ -157,8 +159,11 @@ final class ShardControlService implements ShardService {
     /** Proposes the closes that have a number instead of an id. It precedes a resume of the same version. */
     private void proposeClose(ReferenceData data, ShardEngine engine) {
         // A repeated close keeps its number, so it can raise postingCloseCount alone.
-        boolean isDue = data.getCloseCount() > Math.max(proposedCloseCount, engine.getCloseCount())
-                || data.getPostingCloseCount() > Math.max(proposedPostingCloseCount, engine.getPostingCloseCount());
+        boolean isDue = data.getCloseCount()
+                        > Math.max(proposedCloseCount, engine.getControls().getCloseCount())
+                || data.getPostingCloseCount()
+                        > Math.max(
+                                proposedPostingCloseCount, engine.getControls().getPostingCloseCount());
         if (isDue) {
             proposedCloseCount = data.getCloseCount();
             proposedPostingCloseCount = data.getPostingCloseCount();
@@ -177,7 +182,8 @@ final class ShardControlService implements ShardService {
         for (int instrumentId = shard.getShardId(); instrumentId < instrumentCount; instrumentId += shardCount) {
             InstrumentRules rules = data.getInstrumentRules(instrumentId);
             boolean delisted = data.isDelisted(instrumentId);
-            if (!engine.hasInstrumentControls(instrumentId, rules.lotSize(), rules.minFillQuantity(), delisted)) {
+            if (!engine.getControls()
+                    .hasInstrumentControls(instrumentId, rules.lotSize(), rules.minFillQuantity(), delisted)) {
                 proposeCommand(commands.writeInstrument(
                         data.getVersion(), instrumentId, rules.lotSize(), rules.minFillQuantity(), delisted));
             }
@@ -189,10 +195,10 @@ final class ShardControlService implements ShardService {
      * unless it is older than this shard's state.
      */
     private void proposeDisables(ReferenceData data, ShardEngine engine) {
-        Map<Integer, Boolean> differences =
-                findDifferences(data.getDisabledAccountIds(), engine.getDisabledAccountIds());
-        if (engine.getControlVersion() > 0) {
-            data.getAccountIdsDisabledAfter(engine.getControlVersion())
+        Map<Integer, Boolean> differences = findDifferences(
+                data.getDisabledAccountIds(), engine.getControls().getDisabledAccountIds());
+        if (engine.getControls().getControlVersion() > 0) {
+            data.getAccountIdsDisabledAfter(engine.getControls().getControlVersion())
                     .filter(accountId -> !data.isDisabled(accountId))
                     .forEach(accountId -> {
                         proposeCommand(
@@ -206,11 +212,12 @@ final class ShardControlService implements ShardService {
 
     /** Proposes the new closes and disables, oldest first. A shard without a control version has accepted nothing. */
     private void proposeCutoffs(ReferenceData data, ShardEngine engine) {
-        if (engine.getControlVersion() == 0) {
+        long appliedVersion = engine.getControls().getControlVersion();
+        if (appliedVersion == 0) {
             return;
         }
         for (OperatorCutoff cutoff :
-                data.getCutoffsAfter(engine.getControlVersion()).toList().reversed()) {
+                data.getCutoffsAfter(appliedVersion).toList().reversed()) {
             proposeCommand(
                     cutoff.withdrawalId() == WithdrawalIds.NONE
                             ? commands.writeOperatorCutoff(
@@ -244,10 +251,11 @@ final class ShardControlService implements ShardService {
         long version = data.getVersion();
         IntStream haltedHere = IntStream.concat(data.getHaltedInstrumentIds(), data.getDelistedInstrumentIds())
                 .filter(instrumentId -> data.getInstruments().get(instrumentId).shard() == shard.getShardId());
-        findDifferences(haltedHere, engine.getHaltedInstrumentIds())
+        findDifferences(haltedHere, engine.getControls().getHaltedInstrumentIds())
                 .forEach((instrumentId, halted) -> proposeCommand(commands.writeHalt(version, instrumentId, halted)));
-        PolicySettings policy = PolicyKeys.readPolicy(data.getSettings(), engine.getPolicySettings());
-        if (!policy.equals(engine.getPolicySettings())) {
+        PolicySettings policy =
+                PolicyKeys.readPolicy(data.getSettings(), engine.getControls().getPolicySettings());
+        if (!policy.equals(engine.getControls().getPolicySettings())) {
             proposeCommand(commands.writePolicy(
                     version,
                     policy.policy(),

@@ -39,7 +39,7 @@ public final class SiteRollbackCheck implements PeriodicService {
 
     @Override
     public long poll() {
-        if (node.getTopology().getSiteCount() == 1 || node.haveAllShardsPassedRollbackCheck()) {
+        if (node.getTopology().getSiteCount() == 1 || node.getSiteState().haveAllShardsPassedRollbackCheck()) {
             return Loop.NO_DEADLINE;
         }
         long nowNanos = loop.getTimeSource().getMonotonicNanos();
@@ -47,7 +47,7 @@ public final class SiteRollbackCheck implements PeriodicService {
             nextSurveyNanos = nowNanos + SURVEY_INTERVAL.toNanos();
             for (int nodeId : node.getTopology().getNodeIds(node.getSite())) {
                 var _ = control.callNode(nodeId, CALL_TIMEOUT, CHECKED_SHARDS_COMMAND)
-                        .thenAccept(json -> node.addRollbackCheckedShards(Long.parseLong(json)));
+                        .thenAccept(json -> node.getSiteState().addRollbackCheckedShards(Long.parseLong(json)));
             }
         }
         return nextSurveyNanos;
@@ -55,6 +55,8 @@ public final class SiteRollbackCheck implements PeriodicService {
 
     /** A node without replicas can outlive a restart of all groups, so its results may be those of an earlier start. */
     private long getCheckedShardMask(ReplicaStatusTable statuses) {
-        return statuses.getStatuses().stream().anyMatch(ReplicaStatus::member) ? node.getRollbackCheckedShardMask() : 0;
+        return statuses.getStatuses().stream().anyMatch(ReplicaStatus::member)
+                ? node.getSiteState().getRollbackCheckedShardMask()
+                : 0;
     }
 }

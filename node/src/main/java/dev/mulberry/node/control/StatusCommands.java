@@ -74,8 +74,8 @@ final class StatusCommands {
         return new NodeStatus(
                 NodeId.formatName(node.getNodeId()),
                 node.getReferenceData().getVersion(),
-                node.isDraining(),
-                node.isDiskNearlyFull(),
+                node.getHealth().isDraining(),
+                node.getDisk().isDiskNearlyFull(),
                 control.isLeaseExpired(),
                 node.getClockGuard().getStatus(),
                 statuses.getStatuses().stream()

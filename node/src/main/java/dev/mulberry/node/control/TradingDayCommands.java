@@ -137,12 +137,13 @@ final class TradingDayCommands {
 
     /** Release 0.6.0 stops importing changes at the first one that it does not know. */
     private static void requireUpgrade(String feature, NodeContext node) {
-        if (node.getSiteRulesVersion() < PreOpen.FIRST_RULES_VERSION) {
+        if (node.getSiteState().getSiteRulesVersion() < PreOpen.FIRST_RULES_VERSION) {
             throw new CommandException(
                     Reason.UNSUPPORTED_VERSION,
                     feature
                             + " needs every node of every site to be upgraded from 0.6.0, and the venue still runs rules version "
-                            + node.getSiteRulesVersion() + ". Nothing changed; finish the upgrade first");
+                            + node.getSiteState().getSiteRulesVersion()
+                            + ". Nothing changed; finish the upgrade first");
         }
     }
 }

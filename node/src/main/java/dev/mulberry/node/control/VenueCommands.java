@@ -48,7 +48,8 @@ final class VenueCommands {
         if (!option.isEmpty() && !option.equals(CANCEL_POSTINGS)) {
             throw new CommandException("expected '" + CANCEL_POSTINGS + "' or no argument, not '" + option + "'");
         }
-        Optional<String> id = changes.closeVenue(!option.isEmpty(), arguments.getText(1), node.getSiteRulesVersion());
+        Optional<String> id = changes.closeVenue(
+                !option.isEmpty(), arguments.getText(1), node.getSiteState().getSiteRulesVersion());
         return "closed the venue: trading is halted, DAY orders expire and postings "
                 + (option.isEmpty() ? "stay" : "are cancelled") + WithdrawalIds.describeId(id)
                 + TradingDayCommands.describeSchedule(

@@ -37,7 +37,7 @@ final class BustRead {
 
     void start() {
         long index = LogPosition.getIndex(fillPosition);
-        if (step.shard().getNodeContext().getSiteRulesVersion() < Busts.FIRST_RULES_VERSION) {
+        if (step.shard().getNodeContext().getSiteState().getSiteRulesVersion() < Busts.FIRST_RULES_VERSION) {
             step.sendRejection(queryId, Reason.UNSUPPORTED_VERSION, "a bust needs every node upgraded from 0.6.0");
         } else if (index == 0
                 || index > history.getLog(fillOrigin).getLastIndex()
@@ -71,7 +71,7 @@ final class BustRead {
                 .price(fill.get(EventField.PRICE))
                 .quantity(fill.get(EventField.QUANTITY));
         history.getEnd().writeTo(status::putCursor);
-        Busts.Bust bust = shard.getEngine().findBust(fillOrigin, fillPosition);
+        Busts.Bust bust = shard.getEngine().getQueries().findBust(fillOrigin, fillPosition);
         if (bust == null) {
             CommandWriter commands = new CommandWriter();
             int length = BustCommands.writeCommand(commands, fill, fillOrigin, fillPosition, step.accountId(), reason);

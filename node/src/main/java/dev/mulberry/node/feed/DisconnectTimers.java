@@ -36,8 +36,8 @@ final class DisconnectTimers {
 
     void onLeadershipGained() {
         deadlineNanosByAccount.clear();
-        for (int accountId : shard.getEngine().getDisconnectTimeoutAccountIds()) {
-            startGraceTimer(accountId, shard.getEngine().getDisconnectTimeoutMillis(accountId));
+        for (int accountId : shard.getEngine().getControls().getDisconnectTimeoutAccountIds()) {
+            startGraceTimer(accountId, shard.getEngine().getControls().getDisconnectTimeoutMillis(accountId));
         }
     }
 

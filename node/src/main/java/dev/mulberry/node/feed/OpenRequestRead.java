@@ -35,7 +35,7 @@ final class OpenRequestRead {
         this.history = history;
         this.reads = reads;
         this.step = step;
-        openRequests = step.shard().getEngine().getOpenRequests();
+        openRequests = step.shard().getEngine().getQueries().getOpenRequests();
     }
 
     /** The continuation holds the engine's cursor. */
@@ -74,7 +74,7 @@ final class OpenRequestRead {
         if (scope == null) {
             return;
         }
-        if (shard.getNodeContext().getSiteRulesVersion() < OperatorCancels.FIRST_RULES_VERSION) {
+        if (shard.getNodeContext().getSiteState().getSiteRulesVersion() < OperatorCancels.FIRST_RULES_VERSION) {
             step.sendRejection(
                     cancel.queryId(),
                     Reason.UNSUPPORTED_VERSION,

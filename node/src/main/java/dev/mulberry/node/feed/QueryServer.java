@@ -3,6 +3,7 @@ package dev.mulberry.node.feed;
 import dev.mulberry.engine.BookLevel;
 import dev.mulberry.engine.PostingQuota;
 import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.engine.ShardQueries;
 import dev.mulberry.node.feed.QueryQueue.StepKey;
 import dev.mulberry.node.feed.codec.QueryDecoder;
 import dev.mulberry.node.reference.Account;
@@ -188,12 +189,12 @@ final class QueryServer {
 
     private void sendRequestIdStatus(QueryStep step, RequestIdQueryDecoder query) {
         ShardEngine engine = shard.getEngine();
-        boolean mayHaveRun = engine.mayHaveRun(step.accountId(), query.requestId(), query.instrumentId());
+        boolean mayHaveRun = engine.getQueries().mayHaveRun(step.accountId(), query.requestId(), query.instrumentId());
         FrameWriter frames = new FrameWriter();
         frames.endFrame(frames.beginFrame(new RequestIdStatusEncoder())
                 .queryId(query.queryId())
                 .mayHaveRun(Protocol.encodeBoolean(mayHaveRun))
-                .highestRequestId(engine.getHighestRequestId(step.accountId())));
+                .highestRequestId(engine.getQueries().getHighestRequestId(step.accountId())));
         step.sendLast(frames);
     }
 
@@ -219,7 +220,7 @@ final class QueryServer {
         BookEncoder book = frames.beginFrame(new BookEncoder())
                 .queryId(query.queryId())
                 .instrumentId(query.instrumentId())
-                .halted(Protocol.encodeBoolean(engine.isHalted(query.instrumentId())));
+                .halted(Protocol.encodeBoolean(engine.getControls().isHalted(query.instrumentId())));
         history.getEnd().writeTo(book::putCursor);
         BookEncoder.LevelsEncoder levels = book.levelsCount(bids.size() + offers.size());
         bids.forEach(level -> writeLevel(levels.next().side(Side.BUY), level));
@@ -230,11 +231,11 @@ final class QueryServer {
 
     /** A trader sees only the postings that its firm may trade. */
     private List<BookLevel> readLevels(BookQueryDecoder query, Side side, @Nullable Account reader) {
-        ShardEngine engine = shard.getEngine();
+        ShardQueries queries = shard.getEngine().getQueries();
         List<BookLevel> levels = reader != null && reader.role() == AccountRole.TRADER
-                ? engine.getPermittedBookLevels(
+                ? queries.getPermittedBookLevels(
                         query.instrumentId(), side, query.depth(), reader.firm().id(), reads::spendRows)
-                : engine.getBookLevels(query.instrumentId(), side, query.depth());
+                : queries.getBookLevels(query.instrumentId(), side, query.depth());
         reads.spendRows((long) ROWS_PER_BOOK_LEVEL * levels.size());
         return levels;
     }
@@ -250,7 +251,9 @@ final class QueryServer {
     private void sendQuota(QueryStep step, QuotaQueryDecoder query, int startRow) {
         List<PostingQuota> page = new ArrayList<>();
 
-        int nextRow = shard.getEngine().scanPostingQuotas(query.instrumentId(), startRow, QUOTA_ROWS_PER_STEP, page);
+        int nextRow = shard.getEngine()
+                .getQueries()
+                .scanPostingQuotas(query.instrumentId(), startRow, QUOTA_ROWS_PER_STEP, page);
         List<PostingQuota> visible = page.stream()
                 .filter(quota -> step.maySeeAccount(quota.accountId()))
                 .toList();

@@ -57,7 +57,7 @@ final class RequestStatusRead {
         int site = step.shard().getNodeContext().getSite();
         long firstIndex = duplicate
                 ? LogPosition.getIndex(step.duplicatePosition())
-                : step.shard().getEngine().findFirstEventIndex(step.accountId(), requestId, instrumentId);
+                : step.shard().getEngine().getQueries().findFirstEventIndex(step.accountId(), requestId, instrumentId);
         if (firstIndex == 0) {
             searchHistory(step.continuation(), queryMinTimestamp);
             return;
@@ -120,7 +120,7 @@ final class RequestStatusRead {
      */
     private boolean isUnfinishedCancel(Event candidate) {
         return candidate.getType() == EventType.CANCEL_PENDING
-                && step.shard().getEngine().isPostingCancelPending(candidate);
+                && step.shard().getEngine().getQueries().isPostingCancelPending(candidate);
     }
 
     private void searchHistory(Cursor after, long minTimestamp) {

@@ -11,7 +11,7 @@ final class SiteMasks {
     static short findUnreachableSites(Shard shard) {
         int siteMask = 0;
         for (int site = 0; site < shard.getNodeContext().getTopology().getSiteCount(); site++) {
-            siteMask |= shard.getEngine().isReachable(site) ? 0 : 1 << site;
+            siteMask |= shard.getEngine().getShipping().isReachable(site) ? 0 : 1 << site;
         }
         return (short) siteMask;
     }

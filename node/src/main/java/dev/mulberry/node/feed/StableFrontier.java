@@ -57,7 +57,7 @@ final class StableFrontier {
         long nowNanos = shard.getLoopContext().getTimeSource().getMonotonicNanos();
         if (shard.isLeader()
                 && nowNanos >= nextMarkerNanos
-                && !node.isShardDiskNearlyFull(shard.getShardId())
+                && !node.getDisk().isShardDiskNearlyFull(shard.getShardId())
                 && timestamp
                         <= HybridTimestamp.getPhysicalNanos(node.getClockGuard().readCheckedWallNanos())) {
             nextMarkerNanos = nowNanos + MARKER_INTERVAL_NANOS;

@@ -173,7 +173,7 @@ final class Subscription implements CommandSender {
     }
 
     void addHighestRequestId(int accountId) {
-        long requestId = shard.getEngine().getHighestRequestId(accountId);
+        long requestId = shard.getEngine().getQueries().getHighestRequestId(accountId);
         if (requestId > 0) {
             endItem(batch.beginMessage(loopState.highestIdEncoder)
                     .accountId(accountId)

@@ -169,7 +169,7 @@ final class TradePageRead {
     private void findBust(HistoryEvent row, long position) {
         ShardEngine engine = step.shard().getEngine();
         if (!bustsAsRows) {
-            Busts.Bust bust = engine.findBust(origin, position);
+            Busts.Bust bust = engine.getQueries().findBust(origin, position);
             if (bust != null) {
                 bustsByPosition.put(
                         position, new BustId(bust.origin(), history.getPosition(bust.origin(), bust.index())));
@@ -177,7 +177,8 @@ final class TradePageRead {
         } else if (EventCodec.readType(row.getBuffer(), row.getOffset()) == EventType.FILL_BUSTED) {
             Event bust = history.copyEvent(origin, row).decodeInto(new Event());
             if (new Busts.Bust(origin, row.getIndex())
-                    .equals(engine.findBust(bust.getInt(EventField.SITE), bust.get(EventField.FILL_POSITION)))) {
+                    .equals(engine.getQueries()
+                            .findBust(bust.getInt(EventField.SITE), bust.get(EventField.FILL_POSITION)))) {
                 bustsByPosition.put(position, new BustId(origin, position));
             }
         }

@@ -99,7 +99,7 @@ final class SessionRegistry {
                             + intervalMillis);
         } else if (account == null || !account.secretHash().matchesSecret(logon.secret())) {
             refuseCredentials(session, account, referenceData);
-        } else if (context.getNode().isDraining() && !AccountRoles.readsAllAccounts(account.role())) {
+        } else if (context.getNode().getHealth().isDraining() && !AccountRoles.readsAllAccounts(account.role())) {
             refuseLogon(session, account, Reason.SHUTTING_DOWN, DRAINING_DETAIL);
         } else if (session.logOutIfDisabledOperator(account, referenceData)) {
             context.getAccessRecorder().recordRefusedLogon(session, account, Reason.ACCOUNT_DISABLED, "");
@@ -168,7 +168,7 @@ final class SessionRegistry {
                 return false;
             }
         }
-        return !context.getNode().isWarmingUp();
+        return !context.getNode().getHealth().isWarmingUp();
     }
 
     /** An unknown name and a wrong secret get the same answer. Only the initial operator's secret is never outdated. */
@@ -306,7 +306,7 @@ final class SessionRegistry {
         private final boolean nodeReady = isNodeReady();
         private final int unreachableSiteMask = findUnreachableSites();
         private final List<KeyRevocation> revocations = context.getNode().getKeyRevocations();
-        private int drainBudget = context.getNode().isDraining() ? MAX_DRAINED_PER_SLICE : 0;
+        private int drainBudget = context.getNode().getHealth().isDraining() ? MAX_DRAINED_PER_SLICE : 0;
         private int remainingCount = Math.min(sweepOrder.size(), SWEEP_SLICE_SIZE);
 
         void addJob() {

@@ -52,7 +52,9 @@ public final class CommandIntake {
     public void submitCommand(CommandSender sender, CommandDecoder command, DirectBuffer commandBytes) {
         long commandNumber = command.commandNumber();
         if (command.repeatOnly() == 1
-                && !shard.getEngine().mayHaveRun(command.accountId(), command.requestId(), command.instrumentId())) {
+                && !shard.getEngine()
+                        .getQueries()
+                        .mayHaveRun(command.accountId(), command.requestId(), command.instrumentId())) {
             sender.addRefusal(commandNumber, Reason.NONE);
             return;
         }
@@ -64,7 +66,7 @@ public final class CommandIntake {
         Verdict memoryVerdict =
                 memoryGuard.checkCommand(shard.getEngine(), command.accountId(), commandBytes, refusable);
         boolean isDiskFull = refusable
-                ? shard.getNodeContext().isShardDiskNearlyFull(shard.getShardId())
+                ? shard.getNodeContext().getDisk().isShardDiskNearlyFull(shard.getShardId())
                 : !diskReserve.admitCommand(command.accountId(), commandBytes);
         boolean isRefused = isDiskFull || memoryVerdict != Verdict.ADMITTED;
         if (isRefused && isMassCancelOrWithdrawal(commandBytes) && !isWithdrawal(commandBytes)) {

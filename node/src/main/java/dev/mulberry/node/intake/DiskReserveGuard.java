@@ -33,7 +33,7 @@ public final class DiskReserveGuard {
 
     /** Returns whether a command that is exempt from refusals for load may be proposed. */
     boolean admitCommand(int accountId, DirectBuffer command) {
-        if (!shard.getNodeContext().isShardDiskNearlyFull(shard.getShardId())) {
+        if (!shard.getNodeContext().getDisk().isShardDiskNearlyFull(shard.getShardId())) {
             if (!ineffectiveCancelCounts.isEmpty() || !massCancelCounts.isEmpty()) {
                 ineffectiveCancelCounts.clear();
                 massCancelCounts.clear();
@@ -53,7 +53,7 @@ public final class DiskReserveGuard {
 
     /** Returns whether another site's mass cancel may be proposed. While imports are paused, only its targets bound their number. */
     public boolean admitEarlyMassCancel(int accountId, int instrumentId) {
-        if (!shard.getNodeContext().isShardImportPaused(shard.getShardId())) {
+        if (!shard.getNodeContext().getDisk().isShardImportPaused(shard.getShardId())) {
             return true;
         }
         expireLiveScopes();
@@ -75,7 +75,9 @@ public final class DiskReserveGuard {
 
     private boolean stopsTarget(DirectBuffer command) {
         cancel.wrapAndApplyHeader(command, 0, header);
-        return shard.getEngine().isLiveTarget(cancel.accountId(), cancel.targetRequestId(), cancel.instrumentId());
+        return shard.getEngine()
+                .getQueries()
+                .isLiveTarget(cancel.accountId(), cancel.targetRequestId(), cancel.instrumentId());
     }
 
     private static boolean tryCount(Int2IntCounterMap counts, int accountId) {

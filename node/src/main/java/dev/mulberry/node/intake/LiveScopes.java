@@ -22,8 +22,9 @@ final class LiveScopes {
         if (isWithdrawal(command)) {
             // A withdrawal at this site alone logs an event only if it stops its target.
             return massCancel.atAllSites() == 0
-                    || engine.isFillable(
-                            massCancel.accountId(), massCancel.targetRequestId(), massCancel.instrumentId());
+                    || engine.getQueries()
+                            .isFillable(
+                                    massCancel.accountId(), massCancel.targetRequestId(), massCancel.instrumentId());
         }
         return getLiveScopes(engine, massCancel.accountId()).remove(massCancel.instrumentId());
     }
@@ -42,7 +43,7 @@ final class LiveScopes {
 
     private static IntHashSet findLiveScopes(ShardEngine engine, int accountId) {
         IntHashSet instrumentIds = new IntHashSet();
-        engine.visitLiveInstruments(accountId, instrumentIds::add);
+        engine.getQueries().visitLiveInstruments(accountId, instrumentIds::add);
         if (!instrumentIds.isEmpty()) {
             instrumentIds.add(Protocol.ALL_INSTRUMENTS);
         }

@@ -92,7 +92,7 @@ public final class MemoryGuard {
         Verdict verdict = checkCancelRows(engine, accountId, /* extraRowCount= */ 0);
         cancel.wrapAndApplyHeader(command, 0, header);
         return verdict == Verdict.ADMITTED
-                        || engine.isLiveTarget(accountId, cancel.targetRequestId(), cancel.instrumentId())
+                        || engine.getQueries().isLiveTarget(accountId, cancel.targetRequestId(), cancel.instrumentId())
                 ? Verdict.ADMITTED
                 : verdict;
     }

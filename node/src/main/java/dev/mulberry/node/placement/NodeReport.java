@@ -51,13 +51,13 @@ record NodeReport(
     static NodeReport of(
             NodeContext node, boolean servingClients, boolean saturated, List<ReplicaStatus> statuses, long nowNanos) {
         return new NodeReport(
-                node.getClockGuard().mayStamp() && !node.isDiskNearlyFull(),
-                node.isDiskNearlyFull(),
-                node.isMissingSiteLinks(),
+                node.getClockGuard().mayStamp() && !node.getDisk().isDiskNearlyFull(),
+                node.getDisk().isDiskNearlyFull(),
+                node.getHealth().isMissingSiteLinks(),
                 servingClients,
-                node.isCatchingUp(nowNanos),
+                node.getHealth().isCatchingUp(nowNanos),
                 saturated,
-                node.isCertificateExpired(),
+                node.getHealth().isCertificateExpired(),
                 node.getSettings().shardLoopCount(),
                 statuses.stream()
                         .filter(ReplicaStatus::isCaughtUp)

@@ -99,16 +99,17 @@ public final class PlacementService implements LoopService {
     @Override
     public long poll() {
         long nowNanos = loop.getTimeSource().getMonotonicNanos();
-        if (!node.isDraining()) {
+        if (!node.getHealth().isDraining()) {
             lastActiveNanos = nowNanos;
         }
         ReferenceData data = node.getReferenceData();
         if (data.getVersion() != referenceDataVersion) {
             referenceDataVersion = data.getVersion();
-            node.setDraining(NodeState.readState(data, node.getNodeId()) != NodeState.ACTIVE);
-            node.setOutOfServiceNodeIds(node.getTopology().getNodeIds(node.getSite()).stream()
-                    .filter(nodeId -> NodeState.readState(data, nodeId) != NodeState.ACTIVE)
-                    .collect(Collectors.toUnmodifiableSet()));
+            node.getHealth().setDraining(NodeState.readState(data, node.getNodeId()) != NodeState.ACTIVE);
+            node.getSiteState()
+                    .setOutOfServiceNodeIds(node.getTopology().getNodeIds(node.getSite()).stream()
+                            .filter(nodeId -> NodeState.readState(data, nodeId) != NodeState.ACTIVE)
+                            .collect(Collectors.toUnmodifiableSet()));
         }
         if (control.getControlReplica().isLeader()) {
             return Math.min(pollSurvey(nowNanos), controlGroupExecutor.poll(nowNanos));
@@ -121,7 +122,8 @@ public final class PlacementService implements LoopService {
     }
 
     private boolean isServingClients() {
-        return !node.isDraining() || loop.getTimeSource().getMonotonicNanos() - lastActiveNanos < CLIENT_DRAIN_NANOS;
+        return !node.getHealth().isDraining()
+                || loop.getTimeSource().getMonotonicNanos() - lastActiveNanos < CLIENT_DRAIN_NANOS;
     }
 
     private long pollSurvey(long nowNanos) {

@@ -47,7 +47,7 @@ public final class PeerAdmission {
                 identityGuard.getIdentity(),
                 node.getTopology().getReplicaCount(),
                 sameSite ? identityGuard.getReportedIncarnation() : getCurrentIncarnation(peerSite),
-                sameSite ? node.isSiteReplaced() : sitesWithReplacement.contains(peerSite),
+                sameSite ? node.getSiteState().isSiteReplaced() : sitesWithReplacement.contains(peerSite),
                 sameSite ? fence.getTable() : GenerationTable.EMPTY);
     }
 
@@ -55,7 +55,9 @@ public final class PeerAdmission {
     public boolean admitPeer(int peerId, PeerIdentity peer) throws IOException {
         boolean hasSameIdentity = identityGuard.admitPeer(peerId, peer);
         if (NodeId.getSite(peerId) != node.getSite()) {
-            return admitIncarnation(peerId, peer.site()) && !node.isSiteReplaced() && !fence.isLocalProcessSuperseded();
+            return admitIncarnation(peerId, peer.site())
+                    && !node.getSiteState().isSiteReplaced()
+                    && !fence.isLocalProcessSuperseded();
         }
         if (!hasSameIdentity || !admitReplicaCount(peerId, peer.replicaCount())) {
             return false;

@@ -43,7 +43,7 @@ public final class SiteIdentityGuard {
         this.fileSystem = fileSystem;
         this.timeSource = timeSource;
         identity = SiteIdentityFile.loadIdentity(fileSystem);
-        node.setSiteIncarnation(identity.incarnation());
+        node.getSiteState().setSiteIncarnation(identity.incarnation());
     }
 
     public SiteIdentity getIdentity() {
@@ -58,7 +58,7 @@ public final class SiteIdentityGuard {
     /** Returns the highest incarnation of this site that another site has reported, directly or through a peer. */
     int getReportedIncarnation() {
         // A hello has no incarnation until its sender has reference data, but an answer to the rollback check does.
-        return node.getRollbackCheckedShardMask() == 0
+        return node.getSiteState().getRollbackCheckedShardMask() == 0
                 ? reportedIncarnation
                 : Math.max(reportedIncarnation, identity.incarnation());
     }
@@ -88,8 +88,9 @@ public final class SiteIdentityGuard {
         if (peer.receiverIncarnation() > reportedIncarnation) {
             reportedIncarnation = peer.receiverIncarnation();
         }
-        if (!node.isSiteReplaced() && identity.isReplacedBy(peer.receiverIncarnation(), peer.replacementSeen())) {
-            node.markSiteReplaced();
+        if (!node.getSiteState().isSiteReplaced()
+                && identity.isReplacedBy(peer.receiverIncarnation(), peer.replacementSeen())) {
+            node.getSiteState().markSiteReplaced();
             publishProblems();
         }
     }
@@ -115,7 +116,7 @@ public final class SiteIdentityGuard {
                 .toList();
         if (candidates.size() == 1 && !needsOtherSite()) {
             SiteIdentityFile.writeIdentity(fileSystem, candidates.getFirst());
-            node.setSiteIncarnation(incarnation);
+            node.getSiteState().setSiteIncarnation(incarnation);
             identity = candidates.getFirst();
         }
         publishProblems();
@@ -137,7 +138,7 @@ public final class SiteIdentityGuard {
             return List.of(
                     "its data directory is empty, and it joins no group until another site shows that its peers' directories are not a retired site's. Restore a link to another site.");
         }
-        if (node.isSiteReplaced()) {
+        if (node.getSiteState().isSiteReplaced()) {
             return List.of(identity.describeReplacement(reportedIncarnation));
         }
         return identity.isComplete()

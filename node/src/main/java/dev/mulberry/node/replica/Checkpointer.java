@@ -115,8 +115,8 @@ final class Checkpointer {
 
     /** Retention runs after a checkpoint. On a nearly full disk the log takes no orders, and would never make one due. */
     private Optional<Replica> findReplicaToArchive(long nowNanos) {
-        if (!node.isDiskNearlyFull()
-                || node.isDiskReserveExhausted()
+        if (!node.getDisk().isDiskNearlyFull()
+                || node.getDisk().isDiskReserveExhausted()
                 || node.getSettings().historyRetention().isZero()) {
             return Optional.empty();
         }

@@ -47,7 +47,7 @@ final class HistoryIndexer {
             nextStepNanos = Loop.NO_DEADLINE;
             return;
         }
-        if (host.getNodeContext().isDiskNearlyFull()) {
+        if (host.getNodeContext().getDisk().isDiskNearlyFull()) {
             nextStepNanos = nowNanos + SEARCH_PAUSE_NANOS;
             return;
         }

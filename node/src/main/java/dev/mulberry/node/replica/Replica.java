@@ -313,13 +313,13 @@ public final class Replica implements ApplyScheduler.Backlog {
     }
 
     void runMaintenance(boolean nodeHealthy) {
-        if (node.isShuttingDown()) {
+        if (node.getHealth().isShuttingDown()) {
             raftGroup.shutDown();
         }
         if (raftGroup.isRecovered()) {
             snapshotFile.deleteIfUnreadable();
         }
-        raftGroup.setDegraded(node.isMissingSiteLinks());
+        raftGroup.setDegraded(node.getHealth().isMissingSiteLinks());
         long nowNanos = host.getNowNanos();
         historyBacklogDeadlineNanos = getHistory().isBacklogged()
                 ? Math.min(historyBacklogDeadlineNanos, nowNanos + HISTORY_BACKLOG_TIMEOUT_NANOS)
@@ -471,7 +471,7 @@ public final class Replica implements ApplyScheduler.Backlog {
 
         @Override
         public boolean isOutOfService(int nodeId) {
-            return node.getOutOfServiceNodeIds().contains(nodeId);
+            return node.getSiteState().getOutOfServiceNodeIds().contains(nodeId);
         }
 
         @Override

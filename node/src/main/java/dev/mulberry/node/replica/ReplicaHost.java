@@ -44,7 +44,7 @@ public final class ReplicaHost implements Loop {
     /** With pages of 128 KiB, a loop serves 130 MB/s, and on a busy node 16 MB/s: twice the growth of history at 150,000 orders/s. */
     private static final int ROWS_PER_TRANSFER_READ = 4096;
 
-    /** The time after {@link NodeContext#beginShutdown} within which a responsive loop sends its last Raft messages. */
+    /** The time after {@code NodeHealth.beginShutdown} within which a responsive loop sends its last Raft messages. */
     public static final Duration SHUTDOWN_DELAY = Duration.ofNanos(2 * MAINTENANCE_INTERVAL_NANOS);
 
     /** Each handover costs the new leader its unapplied entries and every gateway a new subscription, so they are spaced. */
@@ -265,8 +265,9 @@ public final class ReplicaHost implements Loop {
     }
 
     private void exchangeDiskSpace(Replica replica) {
-        replica.getRaftGroup().setDiskSpace(node.getDiskSpace());
-        node.setFollowerDiskSpace(replica.getGroup(), replica.getRaftGroup().getFollowerDiskSpace());
+        replica.getRaftGroup().setDiskSpace(node.getDisk().getDiskSpace());
+        node.getDisk()
+                .setFollowerDiskSpace(replica.getGroup(), replica.getRaftGroup().getFollowerDiskSpace());
     }
 
     private void startMaintenance(long nowNanos) {
@@ -275,10 +276,12 @@ public final class ReplicaHost implements Loop {
         storageMonitor.checkStorage(logProgresses && getAppender().getFreeBytes() > 0, nowNanos);
         memoryBudget.limitRetainedEntries();
         // Raft gets the disk space separately, because a node that lacks only that can take over from a drained leader.
-        nodeHealthy =
-                logProgresses && !node.isWarmingUp() && node.getClockGuard().mayStamp();
-        drainedReplicaCount =
-                node.isDraining() ? Math.min(replicas.size(), drainedReplicaCount + DRAINED_REPLICAS_PER_TICK) : 0;
+        nodeHealthy = logProgresses
+                && !node.getHealth().isWarmingUp()
+                && node.getClockGuard().mayStamp();
+        drainedReplicaCount = node.getHealth().isDraining()
+                ? Math.min(replicas.size(), drainedReplicaCount + DRAINED_REPLICAS_PER_TICK)
+                : 0;
         statusPhase = (statusPhase + 1) % STATUS_TICK_COUNT;
         // All in one poll, so that each recipient wakes once for them.
         if (statusPhase == 0) {

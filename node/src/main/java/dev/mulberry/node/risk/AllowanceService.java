@@ -95,7 +95,7 @@ public final class AllowanceService implements ShardService {
     public long poll(long nowNanos) {
         if (nowNanos < nextScanNanos
                 || !shard.isLeader()
-                || !shard.getEngine().getAllowances().hasLimits()) {
+                || !shard.getEngine().getControls().getAllowances().hasLimits()) {
             // A leader is polled often enough without a deadline.
             return Loop.NO_DEADLINE;
         }
@@ -112,7 +112,7 @@ public final class AllowanceService implements ShardService {
     }
 
     private void refreshFirms(long wallNanos) {
-        Allowances allowances = shard.getEngine().getAllowances();
+        Allowances allowances = shard.getEngine().getControls().getAllowances();
         int day = allowances.getDays().computeDayAt(wallNanos);
         int firmCount =
                 shard.getNodeContext().getReferenceData().getFirms().getFirms().size();
@@ -131,8 +131,8 @@ public final class AllowanceService implements ShardService {
 
     private void answerQuery(int source, UsageQueryDecoder query) {
         boolean isLeader = shard.isLeader();
-        boolean isReplacementDay =
-                isLeader && shard.getEngine().getAllowances().getDays().isReplacementDay(query.day());
+        boolean isReplacementDay = isLeader
+                && shard.getEngine().getControls().getAllowances().getDays().isReplacementDay(query.day());
         UsageAnswerEncoder answer = new UsageAnswerEncoder()
                 .wrapAndApplyHeader(buffer, 0, headerEncoder)
                 .queryId(query.queryId())
@@ -141,7 +141,7 @@ public final class AllowanceService implements ShardService {
         UsageAnswerEncoder.FirmsEncoder rows =
                 answer.firmsCount(isLeader ? query.endFirmId() - query.firstFirmId() : 0);
         for (int firmId = query.firstFirmId(); isLeader && firmId < query.endFirmId(); firmId++) {
-            Allowances allowances = shard.getEngine().getAllowances();
+            Allowances allowances = shard.getEngine().getControls().getAllowances();
             rows.next()
                     .used(allowances.getUsedOn(firmId, query.day()))
                     .available(allowances.getAvailableOn(firmId, query.day()));

@@ -124,7 +124,8 @@ public final class ProtectedDealers {
         } else if (event.getType() == EventType.ACCOUNT_WITHDRAWN) {
             Dealer dealer = findDealer(event.getAccountId());
             if (dealer != null) {
-                raiseTriggerCount(dealer, engine.getQuoteProtections().getTriggerCount(dealer.accountId));
+                raiseTriggerCount(
+                        dealer, engine.getControls().getQuoteProtections().getTriggerCount(dealer.accountId));
             }
         }
     }
@@ -136,7 +137,9 @@ public final class ProtectedDealers {
             return;
         }
         long value = Math.min(
-                engine.computeValue(fill.getInstrumentId(), fill.get(EventField.PRICE), fill.get(EventField.QUANTITY)),
+                engine.getControls()
+                        .computeValue(
+                                fill.getInstrumentId(), fill.get(EventField.PRICE), fill.get(EventField.QUANTITY)),
                 setting.maxValue());
         long uncollected = dealer.uncollectedValue.accumulateAndGet(
                 value, (sum, added) -> Math.min(sum + added, Values.MAX_LIMIT));

@@ -166,7 +166,7 @@ final class EntryProposer {
                     nowNanos + STAMPING_RETRY_NANOS,
                     lastProposedShardTimeNanos + DEFERRAL_ENTRY_INTERVAL_NANOS - shardTimeOffsetNanos);
         }
-        long dueNanos = proposedRulesVersion < node.getSiteRulesVersion() ? 0 : engineDeadlineNanos;
+        long dueNanos = proposedRulesVersion < node.getSiteState().getSiteRulesVersion() ? 0 : engineDeadlineNanos;
         boolean deadlineCovered = unappliedEntryCount > 0 && dueNanos <= lastProposedShardTimeNanos;
         if (dueNanos == ShardEngine.NO_DEADLINE || deadlineCovered) {
             return Loop.NO_DEADLINE;
@@ -211,7 +211,7 @@ final class EntryProposer {
 
     /** A shard without entries has no rules version to continue from, and the node's default may be too old. */
     private boolean isAwaitingRulesVersion() {
-        return proposedRulesVersion == 0 && !node.isRulesVersionKnown();
+        return proposedRulesVersion == 0 && !node.getSiteState().isRulesVersionKnown();
     }
 
     private boolean hasLogCapacity() {
@@ -242,7 +242,8 @@ final class EntryProposer {
 
     private void proposeEntry(EntryWriter writer) {
         writeHeader(writer);
-        proposedRulesVersion = Math.max(proposedRulesVersion, node.getSiteRulesVersion());
+        proposedRulesVersion =
+                Math.max(proposedRulesVersion, node.getSiteState().getSiteRulesVersion());
         writer.setRulesVersion(proposedRulesVersion);
         writer.setScansDeferred(!scanPacer.tryAdmitScans());
         if (replica.propose(writer.getBuffer(), 0, writer.getLength())) {

@@ -29,7 +29,7 @@ public interface Shard {
     /** Returns whether this site is a replacement that has not logged its first event, which acknowledges the history. */
     default boolean isInInitialImport() {
         int site = getNodeContext().getSite();
-        int incarnation = getNodeContext().getSiteIncarnation();
+        int incarnation = getNodeContext().getSiteState().getSiteIncarnation();
         return incarnation > 0 && getEngine().getLastIndex(site) <= getEngine().getCutoffIndex(site, incarnation - 1);
     }
 

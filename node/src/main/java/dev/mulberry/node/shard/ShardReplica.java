@@ -168,7 +168,8 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     @Override
     public LoadedState readSnapshot(InputStream input) throws IOException {
         ShardEngine restored = ShardEngine.readSnapshot(engineSettings, this, input);
-        return new LoadedState(() -> replaceEngine(restored), restored.getInheritedPositions());
+        return new LoadedState(
+                () -> replaceEngine(restored), restored.getShipping().getInheritedPositions());
     }
 
     @Override
@@ -206,7 +207,7 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
             service.onEvent(origin, index, runningHash, event);
         }
         // A listening service would cost every event a call, whether or not any dealer is protected.
-        if (engine.getQuoteProtections().isActive() && isLeader()) {
+        if (engine.getControls().getQuoteProtections().isActive() && isLeader()) {
             node.getProtectedDealers().recordEvent(event, engine);
         }
     }
@@ -394,7 +395,7 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     private void adoptSiteSnapshot() {
         engine.adoptSiteSnapshot(this).ifPresent(successor -> {
             replaceEngine(successor);
-            replica.inheritEventsThrough(successor.getInheritedPositions());
+            replica.inheritEventsThrough(successor.getShipping().getInheritedPositions());
         });
     }
 

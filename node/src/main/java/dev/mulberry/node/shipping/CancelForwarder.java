@@ -178,7 +178,9 @@ final class CancelForwarder {
             rules5Forwarding.beginCancelScan();
         }
         List<PendingCancel> cancels = new ArrayList<>();
-        cancelCursor = shard.getEngine().scanPendingCancels(link.getSite(), cancelCursor, SCAN_STEP_ROWS, cancels);
+        cancelCursor = shard.getEngine()
+                .getShipping()
+                .scanPendingCancels(link.getSite(), cancelCursor, SCAN_STEP_ROWS, cancels);
         if (!cancels.isEmpty()) {
             sendCancels(cancels, /* isFromScan= */ true);
         }
@@ -191,6 +193,7 @@ final class CancelForwarder {
 
     private void scanNextScopes(long nowNanos) {
         scopeCursor = shard.getEngine()
+                .getShipping()
                 .scanPendingMassCancels(link.getSite(), scopeCursor, SCAN_STEP_SCOPES, unsentMassCancels);
         flushCancels();
         if (scopeCursor == 0) {

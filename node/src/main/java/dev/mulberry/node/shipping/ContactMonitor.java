@@ -78,7 +78,7 @@ final class ContactMonitor {
     /** Any entry carries the silence, so on an idle shard a command that changes nothing has the postings suspended. */
     private void proposeSuspensionScan(long nowNanos) {
         ShardEngine engine = shard.getEngine();
-        if (engine.isSuspensionScanDue(site, measureSilenceNanos(nowNanos)) && shard.canStamp()) {
+        if (engine.getShipping().isSuspensionScanDue(site, measureSilenceNanos(nowNanos)) && shard.canStamp()) {
             proposeCommand(commands.writeConfirmation(0));
         }
     }
@@ -94,8 +94,8 @@ final class ContactMonitor {
 
         ShardEngine engine = shard.getEngine();
         boolean hasChanged;
-        if (engine.isReachable(site)) {
-            long changeNanos = Math.abs(roundTripNanos - engine.getRoundTripNanos(site));
+        if (engine.getShipping().isReachable(site)) {
+            long changeNanos = Math.abs(roundTripNanos - engine.getShipping().getRoundTripNanos(site));
             hasChanged = changeNanos > Math.max(roundTripNanos / 4, MIN_ROUND_TRIP_CHANGE_NANOS);
         } else {
             hasChanged = firstHop.getView(site).reachable()
@@ -112,13 +112,13 @@ final class ContactMonitor {
     private void reportSilence(long nowNanos) {
         ShardEngine engine = shard.getEngine();
         long silenceNanos = nowNanos - activeNanos;
-        if (engine.isReachable(site) && silenceNanos >= SiteLink.CONTACT_TIMEOUT_NANOS) {
+        if (engine.getShipping().isReachable(site) && silenceNanos >= SiteLink.CONTACT_TIMEOUT_NANOS) {
             proposeCommand(commands.writeSiteContact(site, false, 0, silenceNanos));
         }
         if (isSilent(nowNanos)
                 && thirdSite.isConnected(engine, nowNanos)
                 && thirdSite.getView(site).silent()
-                && engine.canVoteToFence(site)) {
+                && engine.getShipping().canVoteToFence(site)) {
             fenceVoteCounter.increment();
             proposeCommand(commands.writeFenceVote(site));
         }

@@ -56,7 +56,7 @@ final class DeferredMassCancelForwarder {
             scannedCount = scanCursor == 0 ? deferredCount : scannedCount;
             lastStepNanos = nowNanos;
             List<PendingMassCancel> massCancels = new ArrayList<>();
-            scanCursor = engine.scanDeferredMassCancels(scanCursor, SCAN_STEP_ROWS, massCancels);
+            scanCursor = engine.getShipping().scanDeferredMassCancels(scanCursor, SCAN_STEP_ROWS, massCancels);
             if (!massCancels.isEmpty()) {
                 sender.sendEarlyMassCancels(Address.ofShard(link.getLeaderNodeId(), shard.getShardId()), massCancels);
             }

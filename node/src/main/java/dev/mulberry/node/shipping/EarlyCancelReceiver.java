@@ -62,7 +62,7 @@ final class EarlyCancelReceiver {
     }
 
     void onMassCancel(PendingMassCancel massCancel) {
-        if (shard.getEngine().needsEarlyMassCancel(massCancel)
+        if (shard.getEngine().getShipping().needsEarlyMassCancel(massCancel)
                 && !unappliedMassCancels.containsCommand(massCancel)
                 && diskGuard.admitEarlyMassCancel(massCancel.accountId(), massCancel.instrumentId())) {
             proposeCommand(commands.writeEarlyMassCancel(massCancel));
@@ -111,7 +111,9 @@ final class EarlyCancelReceiver {
     }
 
     private boolean needsCancel(PendingCancel cancel) {
-        return shard.getEngine().needsEarlyCancel(cancel.accountId(), cancel.targetRequestId(), cancel.instrumentId())
+        return shard.getEngine()
+                        .getShipping()
+                        .needsEarlyCancel(cancel.accountId(), cancel.targetRequestId(), cancel.instrumentId())
                 && !unappliedCancels.containsCommand(cancel);
     }
 

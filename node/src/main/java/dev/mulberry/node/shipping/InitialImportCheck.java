@@ -45,7 +45,7 @@ final class InitialImportCheck {
         ShardEngine engine = shard.getEngine();
         return links.toList().stream()
                 .mapToInt(SiteLink::getSite)
-                .filter(origin -> !engine.isRetired(origin, engine.getIncarnation(origin)))
+                .filter(origin -> !engine.getShipping().isRetired(origin, engine.getIncarnation(origin)))
                 .allMatch(origin -> engine.getLastIndex(origin) >= requiredIndexes[link.getSite()][origin]
                         && !LogProgress.isBacklog(
                                 engine.getLastTimestamp(origin),

@@ -90,8 +90,9 @@ final class LeaderSession {
         if (!membership.isIncarnationLogged()) {
             membership.proposeIncarnation();
         }
-        snapshotJoin =
-                shard.getNodeContext().getSiteIncarnation() > 0 ? new SnapshotJoin(shard, links, membership) : null;
+        snapshotJoin = shard.getNodeContext().getSiteState().getSiteIncarnation() > 0
+                ? new SnapshotJoin(shard, links, membership)
+                : null;
         commits = new CommitMonitor(shard, nowNanos);
         rollbackCheck = new RollbackCheck(shard, links);
         rollbackCheck.evaluateAnswers();
@@ -137,7 +138,8 @@ final class LeaderSession {
 
     /** The sender may have been retired while its batch was held. */
     private void importBatch(int sourceSite, EventBatchDecoder batch, DirectBuffer events) {
-        if (membership.mayImport() && !shard.getEngine().isRetired(sourceSite, batch.senderIncarnation())) {
+        if (membership.mayImport()
+                && !shard.getEngine().getShipping().isRetired(sourceSite, batch.senderIncarnation())) {
             if (events.capacity() > 0) {
                 importer.onEventBatch(sourceSite, batch, events);
             }
@@ -333,13 +335,13 @@ final class LeaderSession {
         boolean canImport = !isImportBlocked();
         return new SiteProgress(
                 incarnation,
-                engine.isRetired(site, incarnation),
+                engine.getShipping().isRetired(site, incarnation),
                 incarnation == 0 ? 0 : engine.getCutoffIndex(site, incarnation - 1),
                 isRemote
                         && links.getLink(site).isConnected(engine, nowNanos)
                         && node.getClockGuard().hasReference()
                         && canImport,
-                engine.isReachable(site),
+                engine.getShipping().isReachable(site),
                 isRemote
                         ? getPeer(site).contact.isSilent(nowNanos)
                         : !(rollbackCheck.hasPassed() && shard.canStamp() && canImport) || hasDeferredCancel(),
@@ -372,7 +374,10 @@ final class LeaderSession {
                                 - Math.max(
                                         engine.getImportedIndex(site, localSite),
                                         peer.link.getView(localSite).log().committedIndex())),
-                engine.isReachable(site) ? 0 : engine.getTotalShare(site) + engine.getTotalReserve(site),
+                engine.getShipping().isReachable(site)
+                        ? 0
+                        : engine.getShipping().getTotalShare(site)
+                                + engine.getShipping().getTotalReserve(site),
                 List.copyOf(cutoffIndexes),
                 isImportBlocked(),
                 peer.exporter.isDeliveryDelayed(),
@@ -385,18 +390,18 @@ final class LeaderSession {
     }
 
     private boolean isImportBlocked() {
-        return shard.getNodeContext().isShardImportPaused(shard.getShardId()) || commits.isStalled();
+        return shard.getNodeContext().getDisk().isShardImportPaused(shard.getShardId()) || commits.isStalled();
     }
 
     private SiteLinkStatus.Condition getCondition(int site) {
         ShardEngine engine = shard.getEngine();
-        if (engine.isRetired(localSite, SiteMembership.getAdmittedIncarnation(engine, localSite))) {
+        if (engine.getShipping().isRetired(localSite, SiteMembership.getAdmittedIncarnation(engine, localSite))) {
             return SiteLinkStatus.Condition.LOCAL_SITE_RETIRED;
         }
         if (rollbackCheck.isRolledBack()) {
             return SiteLinkStatus.Condition.LOCAL_SITE_ROLLED_BACK;
         }
-        if (engine.isRetired(site, engine.getIncarnation(site))) {
+        if (engine.getShipping().isRetired(site, engine.getIncarnation(site))) {
             return SiteLinkStatus.Condition.RETIRED;
         }
         if (importer.getSubscription(site).isDiverged()) {
@@ -408,7 +413,9 @@ final class LeaderSession {
         if (importer.isDelayedByTimestamp(site)) {
             return SiteLinkStatus.Condition.FUTURE_TIMESTAMP;
         }
-        return engine.isReachable(site) ? SiteLinkStatus.Condition.HEALTHY : SiteLinkStatus.Condition.UNREACHABLE;
+        return engine.getShipping().isReachable(site)
+                ? SiteLinkStatus.Condition.HEALTHY
+                : SiteLinkStatus.Condition.UNREACHABLE;
     }
 
     private Peer getPeer(int remoteSite) {

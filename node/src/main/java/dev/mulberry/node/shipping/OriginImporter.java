@@ -81,7 +81,9 @@ final class OriginImporter {
         ReceivedBatch batch = queue.peekBatch();
         if (pending.isFromRetiredSite()
                 || (batch != null
-                        && shard.getEngine().isRetired(batch.getSourceSite(), batch.getSourceIncarnation()))) {
+                        && shard.getEngine()
+                                .getShipping()
+                                .isRetired(batch.getSourceSite(), batch.getSourceIncarnation()))) {
             resetToCommitted();
         }
     }
@@ -114,7 +116,7 @@ final class OriginImporter {
 
     /** Proposes at most one command, and returns whether it made progress. */
     boolean proposeNextEvents(long nowNanos) {
-        if (shard.getNodeContext().isShardImportPaused(shard.getShardId())) {
+        if (shard.getNodeContext().getDisk().isShardImportPaused(shard.getShardId())) {
             return false;
         }
         ReceivedBatch batch = queue.peekBatch();
@@ -228,7 +230,7 @@ final class OriginImporter {
                 || index <= shard.getEngine().getLastIndex(otherOrigin)) {
             return true;
         }
-        if (shard.getEngine().isReachable(origin)) {
+        if (shard.getEngine().getShipping().isReachable(origin)) {
             other.requiredIndex = index;
         }
         return false;

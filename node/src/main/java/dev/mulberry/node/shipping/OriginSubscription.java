@@ -188,7 +188,8 @@ final class OriginSubscription {
         boolean isRelayAhead = relayCopy.committedIndex() > queue.getReceivedIndex() && !isBehind(relayCopy);
         boolean isDirectStalled = !hasProgressed && !direct.hasContactSince(nowNanos - MISSED_HEARTBEAT_NANOS);
         // Until a replacement has joined, it may not have the end of its predecessor's log.
-        boolean isOriginRetired = origin == direct.getSite() && engine.isRetired(origin, engine.getIncarnation(origin));
+        boolean isOriginRetired =
+                origin == direct.getSite() && engine.getShipping().isRetired(origin, engine.getIncarnation(origin));
         boolean isDirectUnusable = isOriginRetired
                 || (isDirectStalled && isRelayAhead)
                 || isDirectSlow

@@ -53,7 +53,7 @@ final class PendingImport {
     }
 
     boolean isFromRetiredSite() {
-        return sizeBytes > 0 && shard.getEngine().isRetired(sourceSite, sourceIncarnation);
+        return sizeBytes > 0 && shard.getEngine().getShipping().isRetired(sourceSite, sourceIncarnation);
     }
 
     /** Adds the events of {@code batch} between two offsets. The last of them has {@code endIndex}. */

@@ -74,7 +74,7 @@ final class RestrictionBarrier {
 
     private boolean isApplied(EventBatchDecoder header) {
         ReferenceData data = shard.getNodeContext().getReferenceData();
-        if (shard.getEngine().getControlVersion() >= data.getVersion()) {
+        if (shard.getEngine().getControls().getControlVersion() >= data.getVersion()) {
             appliedVersion = data.getRestrictionVersion();
         }
         return header.restrictionSequenceA() <= appliedVersion.sequenceA()

@@ -65,7 +65,7 @@ final class RollbackCheck {
                 && (!group.isRollbackPossible() || (!isAwaited(links.first()) && !isAwaited(links.second())))) {
             recordIntactLog();
         }
-        boolean isRejected = shard.getNodeContext().isSiteReplaced()
+        boolean isRejected = shard.getNodeContext().getSiteState().isSiteReplaced()
                 || reportsRetirement(links.first())
                 || reportsRetirement(links.second());
         hasPassed = !group.isRollbackPossible() && !hasConflict && !isRejected && initialImport.isComplete();
@@ -75,8 +75,9 @@ final class RollbackCheck {
     /** A joining shard has no events of its own that a rollback could have lost, so it waits for no other shard's import. */
     private void recordIntactLog() {
         NodeContext node = shard.getNodeContext();
-        node.addRollbackCheckedShards(1L << shard.getShardId());
-        if (node.haveAllShardsPassedRollbackCheck() || SiteMembership.isJoining(shard.getEngine(), localSite)) {
+        node.getSiteState().addRollbackCheckedShards(1L << shard.getShardId());
+        if (node.getSiteState().haveAllShardsPassedRollbackCheck()
+                || SiteMembership.isJoining(shard.getEngine(), localSite)) {
             shard.getRaftGroup().confirmNoRollback();
         }
     }
@@ -105,7 +106,7 @@ final class RollbackCheck {
         SiteProgress view = findValidView(link);
         return view != null
                 ? engine.getLastIndex(localSite) < view.predecessorCutoffIndex()
-                : !engine.isRetired(link.getSite(), engine.getIncarnation(link.getSite()));
+                : !engine.getShipping().isRetired(link.getSite(), engine.getIncarnation(link.getSite()));
     }
 
     /** Returns the other site's view of this one, if it has answered this leadership and takes it for the active incarnation. */
@@ -114,7 +115,7 @@ final class RollbackCheck {
         ShardEngine engine = shard.getEngine();
         RollbackAnswer answer = findAnswer(link);
         return answer != null
-                        && !engine.isRetired(link.getSite(), answer.senderIncarnation())
+                        && !engine.getShipping().isRetired(link.getSite(), answer.senderIncarnation())
                         && !answer.view().retired()
                         && answer.view().incarnation() == SiteMembership.getAdmittedIncarnation(engine, localSite)
                 ? answer.view()

@@ -40,7 +40,7 @@ final class Rules5Forwarding {
 
     void recordTombstones(ShardEngine engine, List<PendingCancel> cancels) {
         for (PendingCancel cancel : cancels) {
-            if (!engine.hasPosting(cancel.accountId(), cancel.targetRequestId(), cancel.instrumentId())) {
+            if (!engine.getShipping().hasPosting(cancel.accountId(), cancel.targetRequestId(), cancel.instrumentId())) {
                 accountIdsWithTombstones.add(cancel.accountId());
                 rescannedAccountIds.add(cancel.accountId());
             }

@@ -139,9 +139,10 @@ final class ShardImporter {
             if (SiteMembership.isJoining(engine, localSite)) {
                 // A replacement site has no orders to leave room for.
                 pacer.setSpeed(Float.POSITIVE_INFINITY);
-            } else if (!thirdSite.isConnected(engine, nowNanos) || !engine.isReachable(thirdSite.getSite())) {
+            } else if (!thirdSite.isConnected(engine, nowNanos)
+                    || !engine.getShipping().isReachable(thirdSite.getSite())) {
                 pacer.setSpeed(catchUp.getSpeed());
-            } else if (view.connected() && !engine.isReachable(origin)) {
+            } else if (view.connected() && !engine.getShipping().isReachable(origin)) {
                 pacer.followSite(
                         getSharedSpeed(thirdSite),
                         view.log(),
@@ -161,7 +162,7 @@ final class ShardImporter {
         if (sampleBacklogProgress()
                 && Arrays.stream(importersByOrigin).anyMatch(OriginImporter::hasUnproposedEvents)
                 && Arrays.stream(importersByOrigin).noneMatch(OriginImporter::isDelayedByTimestamp)) {
-            shard.getNodeContext().recordCatchUp(nowNanos);
+            shard.getNodeContext().getHealth().recordCatchUp(nowNanos);
         }
         updatePacers(nowNanos);
         for (SiteLink link : links.toList()) {

@@ -75,7 +75,7 @@ final class ShippingSender {
      * operator's changes that the shard has applied. */
     int sendBatch(int destination, Urgency urgency) {
         ReferenceData data = shard.getNodeContext().getReferenceData();
-        if (data.getVersion() < shard.getEngine().getControlVersion()) {
+        if (data.getVersion() < shard.getEngine().getControls().getControlVersion()) {
             return 0;
         }
         RestrictionVersion restrictions = data.getRestrictionVersion();

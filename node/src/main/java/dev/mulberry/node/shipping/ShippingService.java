@@ -144,7 +144,7 @@ public final class ShippingService implements ShardService {
         }
 
         private boolean isActiveRemote(int source, int incarnation) {
-            return isRemote(source) && !shard.getEngine().isRetired(Address.getSite(source), incarnation);
+            return isRemote(source) && !shard.getEngine().getShipping().isRetired(Address.getSite(source), incarnation);
         }
     }
 }

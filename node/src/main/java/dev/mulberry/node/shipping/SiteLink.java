@@ -172,7 +172,7 @@ final class SiteLink {
         int incarnation = latest == null
                 ? SiteMembership.getAdmittedIncarnation(engine, site)
                 : getView(site).incarnation();
-        return engine.isRetired(site, incarnation);
+        return engine.getShipping().isRetired(site, incarnation);
     }
 
     boolean isConnected(ShardEngine engine, long nowNanos) {

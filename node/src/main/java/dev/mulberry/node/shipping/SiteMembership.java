@@ -31,37 +31,42 @@ final class SiteMembership {
     /** Returns the newest incarnation of {@code site} that has been admitted, whether or not it has finished joining. */
     static int getAdmittedIncarnation(ShardEngine engine, int site) {
         int incarnation = engine.getIncarnation(site);
-        while (engine.isAdmitted(site, incarnation + 1)) {
+        while (engine.getShipping().isAdmitted(site, incarnation + 1)) {
             incarnation++;
         }
         return incarnation;
     }
 
     static boolean isJoining(ShardEngine engine, int site) {
-        return engine.isAdmitted(site, engine.getIncarnation(site) + 1);
+        return engine.getShipping().isAdmitted(site, engine.getIncarnation(site) + 1);
     }
 
     /** Returns whether the engine has this site's incarnation. Until then, a replacement would pass for its predecessor. */
     boolean isIncarnationLogged() {
         NodeContext node = shard.getNodeContext();
-        return shard.getEngine().isAdmitted(localSite, node.getSiteIncarnation());
+        return shard.getEngine()
+                .getShipping()
+                .isAdmitted(localSite, node.getSiteState().getSiteIncarnation());
     }
 
     /** A replacement must not read its predecessor's requests, or run their repeats, under older rules than they ran under. */
     boolean mayImport() {
         NodeContext node = shard.getNodeContext();
         return isIncarnationLogged()
-                && (node.getSiteIncarnation() == 0 || (node.isRulesVersionKnown() && !awaitsReferenceData()));
+                && (node.getSiteState().getSiteIncarnation() == 0
+                        || (node.getSiteState().isRulesVersionKnown() && !awaitsReferenceData()));
     }
 
     /** An import ends the join, after which the shard trades. It must have the venue's halts and lot sizes by then. */
     private boolean awaitsReferenceData() {
         long version = shard.getNodeContext().getReferenceData().getVersion();
-        return isJoining(shard.getEngine(), localSite) && shard.getEngine().getControlVersion() < Math.max(1, version);
+        return isJoining(shard.getEngine(), localSite)
+                && shard.getEngine().getControls().getControlVersion() < Math.max(1, version);
     }
 
     void proposeIncarnation() {
-        proposeCommand(commands.writeJoinSite(localSite, shard.getNodeContext().getSiteIncarnation()));
+        proposeCommand(commands.writeJoinSite(
+                localSite, shard.getNodeContext().getSiteState().getSiteIncarnation()));
     }
 
     /**
@@ -79,12 +84,13 @@ final class SiteMembership {
     void proposeChanges(SiteLink peer, int thirdSite) {
         ShardEngine engine = shard.getEngine();
         int incarnation = getAdmittedIncarnation(engine, localSite);
-        if (engine.isRetired(localSite, incarnation)) {
+        if (engine.getShipping().isRetired(localSite, incarnation)) {
             return;
         }
         boolean hasPeerAnswered = peer.hasAnswered() && !peer.isRetired(engine);
         SiteProgress view = peer.getView(localSite);
-        if (shard.getNodeContext().isSiteReplaced() || (hasPeerAnswered && view.isRetired(incarnation))) {
+        if (shard.getNodeContext().getSiteState().isSiteReplaced()
+                || (hasPeerAnswered && view.isRetired(incarnation))) {
             LOG.error(
                     "Shard {} stops filling: incarnation {} of this site has been retired",
                     shard.getShardId(),
@@ -105,7 +111,7 @@ final class SiteMembership {
         SiteState order = data.getSiteState(site);
         int incarnation = getAdmittedIncarnation(engine, site);
         boolean isReplaced = order.incarnation() > incarnation;
-        if (!engine.isRetired(site, incarnation)) {
+        if (!engine.getShipping().isRetired(site, incarnation)) {
             if (hasPeerAnswered
                     && (isReplaced || (order.incarnation() == incarnation && order.retired()))
                     && !ProvisionalRetirements.isProvisional(data, localSite, site)) {
@@ -117,7 +123,7 @@ final class SiteMembership {
     }
 
     private void adoptRetirement(ShardEngine engine, int site, SiteProgress view) {
-        if (view.retired() && !engine.isRetired(site, view.incarnation())) {
+        if (view.retired() && !engine.getShipping().isRetired(site, view.incarnation())) {
             proposeCommand(commands.writeRetireSite(site, view.incarnation()));
         }
     }
@@ -128,7 +134,7 @@ final class SiteMembership {
      */
     private static boolean isProxyJoinVoteDue(ShardEngine engine, SiteLink joiningSite, int lostSite) {
         SiteProgress view = joiningSite.getView(lostSite);
-        return engine.canVoteByProxy(joiningSite.getSite())
+        return engine.getShipping().canVoteByProxy(joiningSite.getSite())
                 && view.isRetired(engine.getIncarnation(lostSite))
                 && view.log().committedIndex() <= engine.getLastIndex(lostSite);
     }

@@ -117,13 +117,13 @@ final class SnapshotJoin {
                 .sum();
         return shard.isInInitialImport()
                 && engine.getRulesVersion() >= FIRST_RULES_VERSION
-                && engine.getInheritedPositions().stream().allMatch(position -> position.index() == 0)
+                && engine.getShipping().getInheritedPositions().stream().allMatch(position -> position.index() == 0)
                 && missingCount >= node.getSettings().scaleSize(MIN_MISSING_EVENT_COUNT, 64);
     }
 
     private void startAttempt(SiteLink link) {
         EngineSettings settings = shard.getEngine().getSettings();
-        int incarnation = node.getSiteIncarnation();
+        int incarnation = node.getSiteState().getSiteIncarnation();
         int donorSite = link.getSite();
         if (transfers.tryStartDownload(
                 link.getLeaderNodeId(),
@@ -159,7 +159,7 @@ final class SnapshotJoin {
         ReferenceData data = node.getReferenceData();
         long maxTimestamp = node.getClockGuard().getMaxImportTimestamp();
         return membership.mayImport()
-                && shard.getEngine().getControlVersion() >= data.getVersion()
+                && shard.getEngine().getControls().getControlVersion() >= data.getVersion()
                 && data.getRestrictionVersion().includes(state.restrictions())
                 && maxTimestamp != HybridTimestamp.UNSTAMPED
                 && state.state().lastTimestamp() <= maxTimestamp

@@ -90,7 +90,9 @@ public final class SiteReachMonitor implements LoopService {
             Arrays.fill(nodeCountsBySite, (short) 0);
             expiryNanosByNodeId.keySet().forEach(nodeId -> nodeCountsBySite[NodeId.getSite(nodeId)]++);
             compareWithPeers(nowNanos);
-            if (!expiryNanosByNodeId.isEmpty() && node.isHealthy() && !node.isDraining()) {
+            if (!expiryNanosByNodeId.isEmpty()
+                    && node.getHealth().isHealthy()
+                    && !node.getHealth().isDraining()) {
                 sendReport();
             }
         }
@@ -98,7 +100,7 @@ public final class SiteReachMonitor implements LoopService {
     }
 
     public List<String> listProblems() {
-        if (!node.isMissingSiteLinks()) {
+        if (!node.getHealth().isMissingSiteLinks()) {
             return List.of();
         }
         String siteName = NodeId.formatSiteName(missingSite);
@@ -116,7 +118,7 @@ public final class SiteReachMonitor implements LoopService {
         if (missingSite == NO_SITE) {
             handoverNanos = nowNanos + HANDOVER_DELAY_NANOS;
         }
-        node.setMissingSiteLinks(nowNanos >= handoverNanos);
+        node.getHealth().setMissingSiteLinks(nowNanos >= handoverNanos);
     }
 
     /**

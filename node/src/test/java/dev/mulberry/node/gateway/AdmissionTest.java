@@ -148,7 +148,7 @@ class AdmissionTest extends VenueFixture {
 
     @Test
     void sendsAllButOperatorsAwayFromADrainingNode() {
-        venue.getNode(NodeId.parseName("a2")).setDraining(true);
+        venue.getNode(NodeId.parseName("a2")).getHealth().setDraining(true);
         FakeClient operator = venue.connect("a2", "operator");
         assertThat(venue.connect("a2", "trader-2").reasons).containsExactly(Reason.SHUTTING_DOWN);
         venue.runMillis(300);
@@ -158,7 +158,7 @@ class AdmissionTest extends VenueFixture {
 
     @Test
     void takesOnlyCancelsWhenTheDiskIsNearlyFull() {
-        leader.getNodeContext().setDiskNearlyFull(true);
+        leader.getNodeContext().getDisk().setDiskNearlyFull(true);
         trader.buy(1, 0, 1);
         dealer.cancel(2, 0, 1);
         venue.runMillis(50);

@@ -26,7 +26,7 @@ class CancelRefusalTest extends VenueFixture {
         venue.runMillis(50);
 
         assertThat(client.getReportTypes()).containsExactly(ReportType.CANCEL_PENDING);
-        assertThat(leader.getEngine().getPostingCount()).isZero();
+        assertThat(leader.getEngine().getQueries().getPostingCount()).isZero();
     }
 
     @Test
@@ -37,7 +37,7 @@ class CancelRefusalTest extends VenueFixture {
         venue.runMillis(50);
 
         assertThat(client.getTemplateIds()).contains(MassCancelAcceptedDecoder.TEMPLATE_ID);
-        assertThat(leader.getEngine().getPostingCount()).isZero();
+        assertThat(leader.getEngine().getQueries().getPostingCount()).isZero();
     }
 
     @ParameterizedTest
@@ -48,7 +48,7 @@ class CancelRefusalTest extends VenueFixture {
         sendMassCancel(dealer, 6000, instrumentId);
         venue.runMillis(50);
 
-        assertThat(leader.getEngine().getPostingCount()).isZero();
+        assertThat(leader.getEngine().getQueries().getPostingCount()).isZero();
     }
 
     @Test
@@ -60,7 +60,7 @@ class CancelRefusalTest extends VenueFixture {
                 request -> request.massCancelId(6000).instrumentId(0).targetRequestId(1));
         venue.runMillis(50);
 
-        assertThat(leader.getEngine().getPostingCount()).isZero();
+        assertThat(leader.getEngine().getQueries().getPostingCount()).isZero();
     }
 
     @Test
@@ -72,7 +72,7 @@ class CancelRefusalTest extends VenueFixture {
     void orderAtAStalledSiteExemptsOnlyItsFirstCancel() {
         venue.connect("b1", "trader-1")
                 .sendOrder(2, order -> order.instrumentId(2).timeInForce(TimeInForce.DAY));
-        leader.getNodeContext().setDiskNearlyFull(true);
+        leader.getNodeContext().getDisk().setDiskNearlyFull(true);
         trader.sendTogether(() -> LongStream.range(10, 10 + 4096).forEach(requestId -> trader.cancel(requestId, 2, 1)));
         venue.runMillis(1000);
         venue.getLeader(FakeVenue.SITE_B, 0).committing = false;
@@ -116,7 +116,7 @@ class CancelRefusalTest extends VenueFixture {
 
         venue.connect("a1", "dealer-1").post(5999, 0, 30);
         venue.runMillis(500);
-        assertThat(leader.getEngine().getPostingCount()).isZero();
+        assertThat(leader.getEngine().getQueries().getPostingCount()).isZero();
     }
 
     @Test
@@ -152,9 +152,9 @@ class CancelRefusalTest extends VenueFixture {
 
         assertThat(dealer.reasons).containsExactly(Reason.OUTCOME_UNKNOWN);
         assertThat(countAcceptances(dealer)).isEqualTo(acceptanceCount);
-        assertThat(leader.getEngine().getPostingCount()).isZero();
+        assertThat(leader.getEngine().getQueries().getPostingCount()).isZero();
 
-        leader.getNodeContext().setDiskNearlyFull(false);
+        leader.getNodeContext().getDisk().setDiskNearlyFull(false);
         withdrawAtAllSites();
         dealer.sendMessage(
                 new MassCancelEncoder(),
@@ -173,7 +173,7 @@ class CancelRefusalTest extends VenueFixture {
         venue.runMillis(500);
 
         assertThat(trader.reasons).isEmpty();
-        assertThat(venue.getLeader(FakeVenue.SITE_B, 0).getEngine().getWaitingOrderCount())
+        assertThat(venue.getLeader(FakeVenue.SITE_B, 0).getEngine().getQueries().getWaitingOrderCount())
                 .isZero();
     }
 
@@ -191,14 +191,14 @@ class CancelRefusalTest extends VenueFixture {
     }
 
     private void placeRemoteOrderBeyondTheDiskAllowance() {
-        leader.getNodeContext().setDiskNearlyFull(true);
+        leader.getNodeContext().getDisk().setDiskNearlyFull(true);
         trader.sendTogether(
                 () -> LongStream.range(10, 10 + 4096).forEach(requestId -> sendMassCancel(trader, requestId, 2)));
         venue.runMillis(3000);
         venue.connect("b1", "trader-1")
                 .sendOrder(5000, order -> order.instrumentId(2).timeInForce(TimeInForce.DAY));
         venue.runMillis(500);
-        assertThat(venue.getLeader(FakeVenue.SITE_B, 0).getEngine().getWaitingOrderCount())
+        assertThat(venue.getLeader(FakeVenue.SITE_B, 0).getEngine().getQueries().getWaitingOrderCount())
                 .isOne();
     }
 
@@ -208,7 +208,7 @@ class CancelRefusalTest extends VenueFixture {
         sendMassCancel(dealer, 6000, 0);
         venue.runMillis(50);
         assertThat(dealer.reasons).endsWith(Reason.OUTCOME_UNKNOWN);
-        leader.getNodeContext().setDiskNearlyFull(false);
+        leader.getNodeContext().getDisk().setDiskNearlyFull(false);
     }
 
     private void withdrawAtAllSites() {
@@ -226,7 +226,10 @@ class CancelRefusalTest extends VenueFixture {
 
     private void cancelAllBeyondTheDiskAllowance() {
         for (int shardId = 0; shardId < FakeVenue.SHARD_COUNT; shardId++) {
-            venue.getLeader(FakeVenue.SITE_A, shardId).getNodeContext().setDiskNearlyFull(true);
+            venue.getLeader(FakeVenue.SITE_A, shardId)
+                    .getNodeContext()
+                    .getDisk()
+                    .setDiskNearlyFull(true);
         }
         dealer.sendTogether(() -> LongStream.range(10, 10 + 4096).forEach(dealer::cancelAll));
         venue.runMillis(3000);
@@ -236,13 +239,13 @@ class CancelRefusalTest extends VenueFixture {
         dealer.cancelAll(6000);
         venue.runMillis(500);
 
-        assertThat(leader.getEngine().getPostingCount()).isZero();
+        assertThat(leader.getEngine().getQueries().getPostingCount()).isZero();
     }
 
     private void assertRemoteOrderIsCancelledAfter(int ineffectiveCancelCount) {
         FakeClient remoteTrader = venue.connect("b1", "trader-1");
         remoteTrader.sendOrder(2, order -> order.instrumentId(2).timeInForce(TimeInForce.DAY));
-        leader.getNodeContext().setDiskNearlyFull(true);
+        leader.getNodeContext().getDisk().setDiskNearlyFull(true);
         trader.sendTogether(() ->
                 LongStream.range(10, 10 + ineffectiveCancelCount).forEach(requestId -> trader.cancel(requestId, 2, 1)));
         venue.runMillis(1000);
@@ -261,7 +264,7 @@ class CancelRefusalTest extends VenueFixture {
     }
 
     private void exhaustDiskAllowance() {
-        leader.getNodeContext().setDiskNearlyFull(true);
+        leader.getNodeContext().getDisk().setDiskNearlyFull(true);
         dealer.sendTogether(
                 () -> LongStream.range(10, 5010).forEach(requestId -> sendMassCancel(dealer, requestId, 2)));
         venue.runMillis(1000);

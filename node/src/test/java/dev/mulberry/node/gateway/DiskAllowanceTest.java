@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class DiskAllowanceTest extends VenueFixture {
     @Test
     void withdrawalsOfRefusedPostsDoNotCountAsMassCancels() {
-        leader.getNodeContext().setDiskNearlyFull(true);
+        leader.getNodeContext().getDisk().setDiskNearlyFull(true);
 
         for (long firstId = 1000; firstId <= 30_000; firstId += 1000) {
             LongStream.range(firstId, firstId + 200).forEach(requestId -> dealer.post(requestId, 0, 30));

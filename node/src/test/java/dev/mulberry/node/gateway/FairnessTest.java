@@ -153,19 +153,19 @@ class FairnessTest extends VenueFixture {
         dealer.disconnect();
         venue.runMillis(50);
 
-        assertThat(leader.getEngine().getPostingCount()).isZero();
+        assertThat(leader.getEngine().getQueries().getPostingCount()).isZero();
     }
 
     @Test
     void aCancelRunsAlthoughItsSessionClosedBeforeItsStreamStarted() {
-        assertThat(leader.getEngine().getPostingCount()).isOne();
+        assertThat(leader.getEngine().getQueries().getPostingCount()).isOne();
         FakeClient second =
                 venue.openConnection("a2").logOn("dealer-1", FakeVenue.SECRET).subscribe(0, false);
         second.cancel(2, 0, 1);
         second.disconnect();
         venue.runMillis(1000);
 
-        assertThat(leader.getEngine().getPostingCount()).isZero();
+        assertThat(leader.getEngine().getQueries().getPostingCount()).isZero();
     }
 
     @Test
@@ -198,7 +198,7 @@ class FairnessTest extends VenueFixture {
 
     @Test
     void repeatedCancelsCannotUseUpTheDiskReserveButAnEffectiveOneIsAccepted() {
-        leader.getNodeContext().setDiskNearlyFull(true);
+        leader.getNodeContext().getDisk().setDiskNearlyFull(true);
         dealer.sendTogether(
                 () -> LongStream.range(10, 5010).forEach(requestId -> dealer.cancel(requestId, 0, requestId - 5)));
         flooder.sendTogether(() -> LongStream.rangeClosed(1, 5000).forEach(flooder::cancelAll));
@@ -210,7 +210,7 @@ class FairnessTest extends VenueFixture {
         trader.cancelAll(1);
         venue.runMillis(50);
 
-        assertThat(leader.getEngine().getPostingCount()).isZero();
+        assertThat(leader.getEngine().getQueries().getPostingCount()).isZero();
         assertThat(trader.getTemplateIds()).contains(MassCancelAcceptedDecoder.TEMPLATE_ID);
     }
 

@@ -59,7 +59,7 @@ class MassCancelAcceptanceTest extends VenueFixture {
         venue.runMillis(200);
 
         assertThat(listRepeatedFlags(sender)).containsExactly(BooleanType.FALSE);
-        assertThat(leader.getEngine().getPostingQuotas(0, 0, 10)).isEmpty();
+        assertThat(leader.getEngine().getQueries().getPostingQuotas(0, 0, 10)).isEmpty();
     }
 
     @ParameterizedTest
@@ -169,7 +169,7 @@ class MassCancelAcceptanceTest extends VenueFixture {
         sendWithSenderId(sender, 2);
 
         assertThat(listRepeatedFlags(sender)).hasSize(2);
-        assertThat(leader.getEngine().getPostingQuotas(0, 0, 10))
+        assertThat(leader.getEngine().getQueries().getPostingQuotas(0, 0, 10))
                 .singleElement()
                 .matches(quota -> quota.requestId() == 4);
     }
@@ -236,7 +236,7 @@ class MassCancelAcceptanceTest extends VenueFixture {
 
         assertThat(hasAcceptance(client)).isFalse();
         assertThat(client.reasons).containsExactly(Reason.REQUEST_ID_REUSED);
-        assertThat(leader.getEngine().getPostingCount()).isOne();
+        assertThat(leader.getEngine().getQueries().getPostingCount()).isOne();
     }
 
     private FakeClient resendPostAfterNodeFailure() {

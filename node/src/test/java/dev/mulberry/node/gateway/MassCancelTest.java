@@ -52,7 +52,7 @@ class MassCancelTest extends VenueFixture {
         otherProcess.post(9, 2, 30);
         venue.runMillis(30);
 
-        assertThat(leader.getEngine().getPostingQuotas(2, 0, 10))
+        assertThat(leader.getEngine().getQueries().getPostingQuotas(2, 0, 10))
                 .extracting(PostingQuota::requestId)
                 .containsExactly(9L);
         assertThat(guarded.getReportTypes()).containsOnlyOnce(ReportType.REJECTED);
@@ -91,7 +91,7 @@ class MassCancelTest extends VenueFixture {
         FakeClient second = venue.openConnection("a1").logOn("dealer-1", SECRET);
         sendMassCancel(resumed ? second.resumeFrom(dealer) : second.subscribe(0, false), 3);
 
-        assertThat(leader.getEngine().getPostingQuotas(0, 0, 10)).hasSize(1);
+        assertThat(leader.getEngine().getQueries().getPostingQuotas(0, 0, 10)).hasSize(1);
     }
 
     @Test
@@ -111,7 +111,7 @@ class MassCancelTest extends VenueFixture {
         sendMassCancel(dealer, 3);
 
         assertThat(dealer.getTemplateIds()).contains(MassCancelAcceptedDecoder.TEMPLATE_ID);
-        assertThat(leader.getEngine().getPostingQuotas(0, 0, 10)).isEmpty();
+        assertThat(leader.getEngine().getQueries().getPostingQuotas(0, 0, 10)).isEmpty();
     }
 
     @Test
@@ -130,13 +130,13 @@ class MassCancelTest extends VenueFixture {
                 new MassCancelEncoder(),
                 request -> request.requestId(3).instrumentId(-1).ageMillis(1));
         venue.runMillis(100);
-        assertThat(leader.getEngine().getPostingQuotas(0, 0, 10)).hasSize(1);
+        assertThat(leader.getEngine().getQueries().getPostingQuotas(0, 0, 10)).hasSize(1);
 
         sendMassCancel(second, 4);
 
         assertThat(second.mapMessages(new MassCancelAcceptedDecoder(), MassCancelAcceptedDecoder::repeated))
                 .containsExactly(BooleanType.TRUE, BooleanType.FALSE);
-        assertThat(leader.getEngine().getPostingQuotas(0, 0, 10)).isEmpty();
+        assertThat(leader.getEngine().getQueries().getPostingQuotas(0, 0, 10)).isEmpty();
     }
 
     @Test
@@ -175,7 +175,7 @@ class MassCancelTest extends VenueFixture {
         LongStream.range(1, 50).forEach(index -> dealer.post(100 * index, 0, 30));
         venue.runMillis(100);
 
-        assertThat(leader.getEngine().getPostingQuotas(0, 0, 10)).isEmpty();
+        assertThat(leader.getEngine().getQueries().getPostingQuotas(0, 0, 10)).isEmpty();
     }
 
     @Test
@@ -231,8 +231,8 @@ class MassCancelTest extends VenueFixture {
 
     private int countGuardedPostings() {
         assertThat(dealer.getReportTypes()).containsExactly(POSTED);
-        return leader.getEngine().getPostingCount()
+        return leader.getEngine().getQueries().getPostingCount()
                 - 1
-                + venue.getLeader(SITE_A, 1).getEngine().getPostingCount();
+                + venue.getLeader(SITE_A, 1).getEngine().getQueries().getPostingCount();
     }
 }

@@ -135,7 +135,7 @@ class MemoryLimitTest {
                 .sendOrder(massCancelId - 1, order -> order.instrumentId(0).timeInForce(TimeInForce.DAY));
         venue.runMillis(500);
 
-        assertThat(venue.getLeader(FakeVenue.SITE_A, 0).getEngine().getWaitingOrderCount())
+        assertThat(venue.getLeader(FakeVenue.SITE_A, 0).getEngine().getQueries().getWaitingOrderCount())
                 .isZero();
     }
 

@@ -17,7 +17,7 @@ class RefusedMassCancelTest extends VenueFixture {
 
     @BeforeEach
     void exhaustDiskAllowance() {
-        leader.getNodeContext().setDiskNearlyFull(true);
+        leader.getNodeContext().getDisk().setDiskNearlyFull(true);
         dealer.sendTogether(() -> LongStream.range(10, 10 + 4096).forEach(this::sendMassCancel));
         venue.runMillis(1000);
         assertThat(dealer.reasons).isEmpty();
@@ -74,7 +74,7 @@ class RefusedMassCancelTest extends VenueFixture {
         sendMassCancel(MASS_CANCEL_ID);
         venue.runMillis(30);
         assertThat(dealer.reasons).containsExactly(Reason.DISK_FULL);
-        leader.getNodeContext().setDiskNearlyFull(false);
+        leader.getNodeContext().getDisk().setDiskNearlyFull(false);
     }
 
     private void sendMassCancel(long requestId) {

@@ -114,7 +114,7 @@ class TradingTest extends VenueFixture {
         venue.forwardRequests();
         leader.commitProposals();
         leader.electLeader();
-        leader.getNodeContext().setDiskNearlyFull(true);
+        leader.getNodeContext().getDisk().setDiskNearlyFull(true);
         leader.stamping = false;
         venue.runMillis(50);
         assertThat(trader.getReportTypes()).containsExactly(FILL);

@@ -213,7 +213,7 @@ class MemoryGuardTest {
         countAdmitted(_ -> 0, _ -> writePost(1));
         submitCommand(0, commands.writeMassCancel(1, ++requestId, 0));
         IntStream.range(0, 100).forEach(_ -> submitCommand(0, commands.writeMassCancel(3, ++requestId, 0)));
-        assertThat(engines[0].getPendingRequestCount()).isGreaterThanOrEqualTo(ACCOUNT_LIMIT);
+        assertThat(engines[0].getQueries().getPendingRequestCount()).isGreaterThanOrEqualTo(ACCOUNT_LIMIT);
         assertThat(countAdmitted(_ -> 0, _ -> writePost(2))).isBetween(ACCOUNT_LIMIT - 2, ACCOUNT_LIMIT);
     }
 
@@ -230,7 +230,7 @@ class MemoryGuardTest {
                     .isEqualTo(Verdict.ADMITTED);
         }
 
-        assertThat(engines[0].getPostingCount()).isEqualTo(2000);
+        assertThat(engines[0].getQueries().getPostingCount()).isEqualTo(2000);
         restoreFirstEngine();
         assertThat(engines[0].getMemory().meter().getCancelledPostingCount()).isEqualTo(1000);
     }
@@ -299,7 +299,7 @@ class MemoryGuardTest {
                     _ -> commands.writeWithdrawal(accountId, 2_000_000, 0, ++requestId, /* atAllSites= */ true));
         }
 
-        assertThat(engines[0].getPendingRequestCount()).isLessThan(2 * (ROW_LIMIT + postingCount));
+        assertThat(engines[0].getQueries().getPendingRequestCount()).isLessThan(2 * (ROW_LIMIT + postingCount));
         assertThat(countAdmitted(_ -> 0, _ -> writePost(1))).isEqualTo((ROW_LIMIT - postingCount + 1) / 2);
     }
 

@@ -16,13 +16,13 @@ class BlockedImportTest {
         sites.postOffer(A, 900_000_000);
         sites.runLoad(500, 1);
 
-        node.setImportPaused(true);
+        node.getDisk().setImportPaused(true);
         sites.runLoad(3000, 1);
         sites.advanceMillis(10_000);
-        assertThat(node.isCatchingUp(sites.getMonotonicNanos())).isFalse();
+        assertThat(node.getHealth().isCatchingUp(sites.getMonotonicNanos())).isFalse();
 
-        node.setImportPaused(false);
+        node.getDisk().setImportPaused(false);
         sites.advanceMillis(1000);
-        assertThat(node.isCatchingUp(sites.getMonotonicNanos())).isTrue();
+        assertThat(node.getHealth().isCatchingUp(sites.getMonotonicNanos())).isTrue();
     }
 }

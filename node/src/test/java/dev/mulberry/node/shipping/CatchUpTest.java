@@ -34,7 +34,7 @@ class CatchUpTest {
     void scenario21BacklogsThatDependOnEachOtherDrainAtABoundedPace() {
         sites.network.healLinks();
         int drainMillis = 0;
-        while (!sites.getEngine(C).isReachable(A) && drainMillis < PARTITION_MILLIS) {
+        while (!sites.getEngine(C).getShipping().isReachable(A) && drainMillis < PARTITION_MILLIS) {
             sites.runLoad(1, ORDERS_PER_MILLISECOND);
             drainMillis++;
         }
@@ -81,7 +81,7 @@ class CatchUpTest {
                     .as("b after %d ms", elapsedMillis)
                     .isGreaterThanOrEqualTo(indexAtB);
         }
-        assertThat(sites.getEngine(B).isReachable(C)).isTrue();
+        assertThat(sites.getEngine(B).getShipping().isReachable(C)).isTrue();
     }
 
     @Test
@@ -91,7 +91,7 @@ class CatchUpTest {
         sites.network.healLinks();
 
         assertThat(sites.waitUntil(() -> !sites.isFillable(C, offerId))).isLessThan(200);
-        sites.waitUntil(() -> sites.getEngine(A).getPendingRequestCount() == 0);
+        sites.waitUntil(() -> sites.getEngine(A).getQueries().getPendingRequestCount() == 0);
     }
 
     @Test
@@ -123,7 +123,7 @@ class CatchUpTest {
         sites.runLoad(2_000, ORDERS_PER_MILLISECOND);
 
         assertThat(sites.measureConfirmation(A)).isLessThan(90);
-        assertThat(sites.getEngine(A).isReachable(C)).isFalse();
+        assertThat(sites.getEngine(A).getShipping().isReachable(C)).isFalse();
     }
 
     @Test
@@ -132,6 +132,6 @@ class CatchUpTest {
         sites.network.cutLink(B, C);
         sites.runLoad(1_000, ORDERS_PER_MILLISECOND);
 
-        assertThat(sites.getEngine(B).isReachable(C)).isFalse();
+        assertThat(sites.getEngine(B).getShipping().isReachable(C)).isFalse();
     }
 }

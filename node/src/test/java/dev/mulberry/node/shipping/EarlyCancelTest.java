@@ -129,7 +129,7 @@ class EarlyCancelTest {
         sites.advanceMillis(200);
 
         assertThat(sites.getShard(B).getCounter("shipping_early_cancels")).isOne();
-        assertThat(sites.getEngine(B).needsEarlyMassCancel(PendingMassCancel.createApplied(1, 6, 0, 9)))
+        assertThat(sites.getEngine(B).getShipping().needsEarlyMassCancel(PendingMassCancel.createApplied(1, 6, 0, 9)))
                 .as("a lower id of the sender that the message named")
                 .isFalse();
     }
@@ -263,7 +263,7 @@ class EarlyCancelTest {
     }
 
     private Optional<PostingState> findState(int site, long offerId) {
-        return sites.getEngine(site).getPostingQuotas(0, 0, 10).stream()
+        return sites.getEngine(site).getQueries().getPostingQuotas(0, 0, 10).stream()
                 .filter(quota -> quota.requestId() == offerId)
                 .map(PostingQuota::state)
                 .findAny();

@@ -279,10 +279,10 @@ final class FakeShard extends InMemoryLeader {
                 new NodeSettings(1, 1, 1 << 20, sites.bufferScale),
                 guard,
                 sites.referenceData);
-        node.setSiteIncarnation(sites.incarnations[site]);
-        node.raiseSiteRulesVersion(EntryWriter.MAX_RULES_VERSION);
-        node.addRollbackCheckedShards(-1L >>> -ThreeSites.TOPOLOGY.getShardCount());
-        if (node.getSiteIncarnation() > 0) {
+        node.getSiteState().setSiteIncarnation(sites.incarnations[site]);
+        node.getSiteState().raiseSiteRulesVersion(EntryWriter.MAX_RULES_VERSION);
+        node.getSiteState().addRollbackCheckedShards(-1L >>> -ThreeSites.TOPOLOGY.getShardCount());
+        if (node.getSiteState().getSiteIncarnation() > 0) {
             CommandWriter commands = new CommandWriter();
             int length = commands.writeControlVersion(sites.referenceData.getVersion());
             propose(commands.getBuffer(), 0, length);

@@ -47,7 +47,8 @@ class PendingCancelBacklogTest {
 
         sites.network.healLinks();
         int drainMillis = 0;
-        while (!sites.getEngine(C).isReachable(A) || sites.getEngine(A).getPendingRequestCount() > 0) {
+        while (!sites.getEngine(C).getShipping().isReachable(A)
+                || sites.getEngine(A).getQueries().getPendingRequestCount() > 0) {
             sites.runLoad(100, 1);
             drainMillis += 100;
             assertThat(drainMillis).as("milliseconds until the backlog drains").isLessThan(2 * cancelCount);
@@ -158,7 +159,7 @@ class PendingCancelBacklogTest {
             sites.runLoad(1, 1);
         }
         sites.runLoad(100, 1);
-        assertThat(sites.getEngine(A).getPendingRequestCount()).isEqualTo(cancelCount);
+        assertThat(sites.getEngine(A).getQueries().getPendingRequestCount()).isEqualTo(cancelCount);
     }
 
     private long countFillableOffers() {

@@ -48,7 +48,8 @@ class ShippingFuzzTest {
 
         assertThat(List.of(A, B, C)).allSatisfy(site -> {
             assertThat(sites.measureConfirmation(site)).isBetween(70, 90);
-            assertThat(sites.getEngine(site).getPendingRequestCount()).isZero();
+            assertThat(sites.getEngine(site).getQueries().getPendingRequestCount())
+                    .isZero();
             assertThat(sites.getShard(site).statusTable.listProblems()).isEmpty();
         });
     }

@@ -71,7 +71,7 @@ class SiteLossTest {
         sites.getShard(A).failOver();
         sites.orderSiteState(B, RETIRED);
         sites.advanceMillis(3_000);
-        assertThat(sites.getEngine(A).isRetired(B, 0)).isFalse();
+        assertThat(sites.getEngine(A).getShipping().isRetired(B, 0)).isFalse();
 
         sites.network.healLinks();
         sites.waitUntil(() -> !sites.getShard(A).getStatus(B).cutoffIndexes().isEmpty());
@@ -106,7 +106,7 @@ class SiteLossTest {
 
         assertThat(sites.getEngine(C).getLastIndex(C)).isEqualTo(restoredIndex);
         assertThat(sites.getShard(C).getStatus(A).condition()).isEqualTo(Condition.LOCAL_SITE_ROLLED_BACK);
-        assertThat(sites.getEngine(A).isReachable(C)).isFalse();
+        assertThat(sites.getEngine(A).getShipping().isReachable(C)).isFalse();
     }
 
     @Test
@@ -152,11 +152,11 @@ class SiteLossTest {
         sites.network.isolateSite(C);
         sites.network.cutDirection(A, B);
         sites.orderSiteState(C, new SiteState(1, false));
-        sites.waitUntil(() -> sites.getEngine(A).isAdmitted(C, 1));
+        sites.waitUntil(() -> sites.getEngine(A).getShipping().isAdmitted(C, 1));
         sites.startReplacement(C);
         sites.network.healLinks();
         sites.network.cutDirection(A, B);
-        sites.waitUntil(() -> sites.getEngine(C).isAdmitted(C, 1));
+        sites.waitUntil(() -> sites.getEngine(C).getShipping().isAdmitted(C, 1));
         sites.network.cutDirection(A, C);
         sites.advanceMillis(500);
 

@@ -183,12 +183,12 @@ class StreamingTest {
 
     @Test
     void reserveOfASiteThatNeitherOtherSiteHearsIsReclaimedWithinThreeSeconds() {
-        sites.waitUntil(() -> sites.getEngine(A).getTotalReserve(C) > 0);
+        sites.waitUntil(() -> sites.getEngine(A).getShipping().getTotalReserve(C) > 0);
         sites.network.isolateSite(C);
 
-        assertThat(sites.waitUntil(() -> sites.getEngine(A).getTotalReserve(C) == 0))
+        assertThat(sites.waitUntil(() -> sites.getEngine(A).getShipping().getTotalReserve(C) == 0))
                 .isLessThan(3_000);
-        assertThat(sites.getEngine(A).isReachable(C)).isFalse();
+        assertThat(sites.getEngine(A).getShipping().isReachable(C)).isFalse();
         assertThat(sites.getShard(C).countOwnEvents(EventType.FENCE_VOTE)).isZero();
         assertThat(sites.getShard(A).statusTable.listProblems())
                 .containsExactly("1 of its shards have no contact with site c.");

@@ -121,7 +121,7 @@ final class ThreeSites implements TimeSource {
     }
 
     boolean isFillable(int site, int instrumentId, long offerId) {
-        return getEngine(site).isFillable(DEALER, offerId, instrumentId);
+        return getEngine(site).getQueries().isFillable(DEALER, offerId, instrumentId);
     }
 
     void cancelOffer(int site, long offerId) {
@@ -151,6 +151,7 @@ final class ThreeSites implements TimeSource {
     /** The mass cancel must be the last request. */
     boolean hasAppliedLastMassCancel(int site) {
         return !getEngine(site)
+                .getShipping()
                 .needsEarlyMassCancel(PendingMassCancel.createApplied(DEALER, lastRequestId, INSTRUMENT, 0));
     }
 

@@ -37,7 +37,7 @@ public final class LoadLogger {
                                     ? "a thread of the order path is saturated, so requests are delayed"
                                     : "no thread is saturated");
         }
-        if (catchingUp != node.isCatchingUp(nowNanos)) {
+        if (catchingUp != node.getHealth().isCatchingUp(nowNanos)) {
             catchingUp = !catchingUp;
             LOGGER.info(catchingUp ? "importing another site's backlog" : "no backlog is being imported");
         }

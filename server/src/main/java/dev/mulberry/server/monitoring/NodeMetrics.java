@@ -93,7 +93,10 @@ public final class NodeMetrics implements MultiCollector {
                         "groups",
                         "The site's shards and its control group",
                         context.getTopology().getGroups().length),
-                createGauge("draining", "1 if the node gives up its leaderships", toNumber(context.isDraining())),
+                createGauge(
+                        "draining",
+                        "1 if the node gives up its leaderships",
+                        toNumber(context.getHealth().isDraining())),
                 createGauge("client_connections", "Open client connections", server.getClientConnectionCount()),
                 createGauge("clock_offset_seconds", "Wall time minus reference time", clock.offsetNanos() / 1e9),
                 createGauge("clock_uncertainty_seconds", "Error of reference time", clock.uncertaintyNanos() / 1e9),
@@ -105,7 +108,10 @@ public final class NodeMetrics implements MultiCollector {
                 createGauge("engine_memory_bytes", "Native memory that the engines' tables use", (double)
                         NativeHeap.getUsedBytes()),
                 createGauge("disk_usable_bytes", "Free space for the data directory", usableBytes),
-                createGauge("disk_nearly_full", "1 if only cancels are accepted", toNumber(context.isDiskNearlyFull())),
+                createGauge(
+                        "disk_nearly_full",
+                        "1 if only cancels are accepted",
+                        toNumber(context.getDisk().isDiskNearlyFull())),
                 createGauge(
                         "certificate_expiry_timestamp_seconds", "End of the certificate's validity", expirySeconds));
     }

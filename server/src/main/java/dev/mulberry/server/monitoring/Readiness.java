@@ -31,7 +31,7 @@ public record Readiness(boolean ready, String description) {
     }
 
     public static Readiness evaluateNode(Node node) {
-        if (node.getContext().isDraining()) {
+        if (node.getContext().getHealth().isDraining()) {
             return notReady("draining");
         }
         if (node.isReady()) {

@@ -103,7 +103,7 @@ class DuplicateProcessTest {
                 .withVersion(1));
         RecordingNode retired = startUnlistedNode("c1");
 
-        sendUntil(retired, a1, retired.context::isSiteReplaced);
+        sendUntil(retired, a1, retired.context.getSiteState()::isSiteReplaced);
 
         assertThat(a1.messages).isEmpty();
         assertThat(a1.admission.getRefusedPeers().listProblems())

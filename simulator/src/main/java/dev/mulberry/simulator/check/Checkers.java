@@ -231,7 +231,7 @@ public final class Checkers {
             if (getViewKey().siteIncarnation() == 0 || viewsWithSnapshot.contains(getViewKey())) {
                 return;
             }
-            List<IndexAndHash> positions = shard.getEngine().getInheritedPositions();
+            List<IndexAndHash> positions = shard.getEngine().getShipping().getInheritedPositions();
             if (positions.stream().anyMatch(position -> position.index() > 0)) {
                 viewsWithSnapshot.add(getViewKey());
                 recorder.recordOccurrence("shard.site_snapshots_adopted", getViewKey(), positions);
@@ -319,7 +319,11 @@ public final class Checkers {
         /** Rules version 5 can suspend a posting until it has decided. */
         private boolean isUnstopped(CommittedEvent posted) {
             Event event = posted.event();
-            return shard.getEngine().getPostingQuotas(event.getInstrumentId(), 0, Integer.MAX_VALUE).stream()
+            return shard
+                    .getEngine()
+                    .getQueries()
+                    .getPostingQuotas(event.getInstrumentId(), 0, Integer.MAX_VALUE)
+                    .stream()
                     .anyMatch(quota -> quota.accountId() == event.getAccountId()
                             && quota.requestId() == event.getRequestId()
                             && quota.state() != PostingState.CANCEL_PENDING
@@ -327,16 +331,21 @@ public final class Checkers {
         }
 
         private List<PostingQuota> listPermittedPostings(Event fill) {
-            Counterparties counterparties = shard.getEngine().getCounterparties();
+            Counterparties counterparties = shard.getEngine().getControls().getCounterparties();
             int firmId = counterparties.getFirmId(fill.getAccountId());
-            return shard.getEngine().getPostingQuotas(fill.getInstrumentId(), 0, Integer.MAX_VALUE).stream()
+            return shard
+                    .getEngine()
+                    .getQueries()
+                    .getPostingQuotas(fill.getInstrumentId(), 0, Integer.MAX_VALUE)
+                    .stream()
                     .filter(quota -> !counterparties.isBlocked(firmId, quota.accountId()))
                     .toList();
         }
 
         private TimestampChecker.ViewKey getViewKey() {
             NodeContext node = shard.getNodeContext();
-            return new TimestampChecker.ViewKey(node.getSite(), node.getSiteIncarnation(), shard.getShardId());
+            return new TimestampChecker.ViewKey(
+                    node.getSite(), node.getSiteState().getSiteIncarnation(), shard.getShardId());
         }
 
         private static Event copyEvent(Event event) {

@@ -98,9 +98,14 @@ public final class ConvergenceChecker {
             if (engine.hasOpenSnapshot()) {
                 return Optional.of(describeReplica(replica) + " has an open snapshot");
             }
-            if (engine.getPostingCount() + engine.getWaitingOrderCount() + engine.getPendingRequestCount() > 0) {
-                return Optional.of(describeReplica(replica) + " holds " + engine.getPostingCount() + " postings, "
-                        + engine.getWaitingOrderCount() + " orders and " + engine.getPendingRequestCount()
+            if (engine.getQueries().getPostingCount()
+                            + engine.getQueries().getWaitingOrderCount()
+                            + engine.getQueries().getPendingRequestCount()
+                    > 0) {
+                return Optional.of(describeReplica(replica) + " holds "
+                        + engine.getQueries().getPostingCount() + " postings, "
+                        + engine.getQueries().getWaitingOrderCount() + " orders and "
+                        + engine.getQueries().getPendingRequestCount()
                         + " pending requests");
             }
         }
@@ -110,18 +115,20 @@ public final class ConvergenceChecker {
     /** Returns whether any site has {@code policy}. */
     public boolean hasPolicy(PolicyKind policy) {
         return getReplicas().stream()
-                .anyMatch(replica -> replica.getEngine().getPolicySettings().policy() == policy);
+                .anyMatch(replica ->
+                        replica.getEngine().getControls().getPolicySettings().policy() == policy);
     }
 
     public boolean hasOnlyDefaultPolicy() {
         return getReplicas().stream()
-                .allMatch(replica -> replica.getEngine().getPolicySettings().equals(PolicySettings.DEFAULT));
+                .allMatch(replica ->
+                        replica.getEngine().getControls().getPolicySettings().equals(PolicySettings.DEFAULT));
     }
 
     /** Describes a resting order that a live posting could fill, if there is one. */
     public Optional<String> findCrossedOrder() {
         return getReplicas().stream()
-                .filter(replica -> replica.getEngine().getWaitingOrderCount() > 0)
+                .filter(replica -> replica.getEngine().getQueries().getWaitingOrderCount() > 0)
                 .flatMap(replica -> checkers.getMatchingChecker().findCrossedOrder(replica.getEngine()).stream())
                 .findFirst();
     }
@@ -130,11 +137,15 @@ public final class ConvergenceChecker {
     public Optional<String> findUnsoldPosting(List<Instrument> instruments, Side side) {
         return getReplicas().stream()
                 .flatMap(replica -> instruments.stream()
-                        .flatMap(instrument ->
-                                replica.getEngine().getPostingQuotas(instrument.id(), 0, Integer.MAX_VALUE).stream())
+                        .flatMap(
+                                instrument -> replica
+                                        .getEngine()
+                                        .getQueries()
+                                        .getPostingQuotas(instrument.id(), 0, Integer.MAX_VALUE)
+                                        .stream())
                         .filter(quota -> quota.side() == side)
                         .map(quota -> describeReplica(replica) + " has unsold " + quota + " under "
-                                + replica.getEngine().getPolicySettings()))
+                                + replica.getEngine().getControls().getPolicySettings()))
                 .findFirst();
     }
 
@@ -186,7 +197,8 @@ public final class ConvergenceChecker {
     }
 
     private void checkLedger(Shard replica, Instrument instrument) {
-        for (PostingQuota quota : replica.getEngine().getPostingQuotas(instrument.id(), 0, Integer.MAX_VALUE)) {
+        for (PostingQuota quota :
+                replica.getEngine().getQueries().getPostingQuotas(instrument.id(), 0, Integer.MAX_VALUE)) {
             long filled = checkers.getEscrowChecker()
                     .getSurvivingFilledQuantity(new RequestKey(quota.accountId(), quota.requestId()));
             long held = Stream.concat(quota.shares().stream(), quota.reserves().stream())
@@ -256,7 +268,7 @@ public final class ConvergenceChecker {
                 .flatMap(replica -> checker
                         .findUnexpiredTimeout(
                                 replica.getNodeContext().getSite(),
-                                replica.getEngine().getDisconnectTimeoutAccountIds())
+                                replica.getEngine().getControls().getDisconnectTimeoutAccountIds())
                         .stream())
                 .findFirst()
                 .or(checker::findMissingWithdrawal)

@@ -39,7 +39,7 @@ final class DailyLimitChecker {
 
     /** Follows each entry of each replica. A replaying one may have no reference data yet. */
     void recordControls(Shard shard) {
-        Allowances allowances = shard.getEngine().getAllowances();
+        Allowances allowances = shard.getEngine().getControls().getAllowances();
         ReferenceData data = shard.getNodeContext().getReferenceData();
         maxUtcOffsetSeconds = Math.max(maxUtcOffsetSeconds, allowances.getDays().getUtcOffsetSeconds());
         data.getDailyLimits().forEach((firmId, limit) -> {
@@ -62,7 +62,7 @@ final class DailyLimitChecker {
             return;
         }
         recordControls(shard);
-        Allowances allowances = shard.getEngine().getAllowances();
+        Allowances allowances = shard.getEngine().getControls().getAllowances();
         int firmId = firmIdsByAccountId.getOrDefault(event.getAccountId(), 0);
         DailyLimit limit = allowances.getLimit(firmId);
         if (event.getType() != EventType.FILL) {

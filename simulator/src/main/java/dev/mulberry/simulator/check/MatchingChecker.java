@@ -110,10 +110,11 @@ final class MatchingChecker {
         return orders.entrySet().stream()
                 .filter(entry ->
                         entry.getValue().remaining > 0 && entry.getValue().acceptsAnyQuantity())
-                .filter(entry -> engine.isFillable(
-                        entry.getKey().accountId(),
-                        entry.getKey().requestId(),
-                        entry.getValue().order.instrument().id()))
+                .filter(entry -> engine.getQueries()
+                        .isFillable(
+                                entry.getKey().accountId(),
+                                entry.getKey().requestId(),
+                                entry.getValue().order.instrument().id()))
                 .map(Map.Entry::getValue)
                 .flatMap(state -> streamPostings(state, engine)
                         .filter(posting -> computeExcess(state.order, state.order.price(), posting) >= 0)
@@ -128,7 +129,7 @@ final class MatchingChecker {
                 || !state.acceptsAnyQuantity()
                 || order.priceProtectionBps() == Protocol.NO_PRICE_PROTECTION_BPS
                 || engine.getShardTimeNanos() >= state.startNanos + waitNanos
-                || streamPeers(engine).anyMatch(peer -> engine.getRoundTripNanos(peer) > waitNanos)) {
+                || streamPeers(engine).anyMatch(peer -> engine.getShipping().getRoundTripNanos(peer) > waitNanos)) {
             return;
         }
         Optional<PostingQuota> betterPosting = streamPostings(state, engine)
@@ -140,13 +141,14 @@ final class MatchingChecker {
     }
 
     private boolean isWithinReach(Order order, PostingQuota posting, ShardEngine engine) {
-        if (engine.isReserveUsable()
+        if (engine.getShipping().isReserveUsable()
                 && posting.reserves().get(engine.getSettings().site()) > 0) {
             return true;
         }
-        return engine.getPolicySettings().policy() != PolicyKind.STATIC
+        return engine.getControls().getPolicySettings().policy() != PolicyKind.STATIC
                 && streamPeers(engine)
-                        .filter(peer -> engine.isReachable(peer) && !engine.isRetired(peer, 0))
+                        .filter(peer -> engine.getShipping().isReachable(peer)
+                                && !engine.getShipping().isRetired(peer, 0))
                         .anyMatch(peer ->
                                 posting.shares().get(peer) + posting.reserves().get(peer)
                                         > computeMaxForecast(order, peer, engine));
@@ -156,13 +158,13 @@ final class MatchingChecker {
     private long computeMaxForecast(Order order, int peer, ShardEngine engine) {
         long filled = filledQuantities.getOrDefault(
                 new SiteBook(peer, order.instrument().id(), order.side()), 0L);
-        return filled * Math.ceilDiv(3 * engine.getRoundTripNanos(peer), FORECAST_WINDOW_NANOS);
+        return filled * Math.ceilDiv(3 * engine.getShipping().getRoundTripNanos(peer), FORECAST_WINDOW_NANOS);
     }
 
     /** Returns the active postings without a minimum that the order may certainly trade. */
     private Stream<PostingQuota> streamPostings(OrderState state, ShardEngine engine) {
         Order order = state.order;
-        return engine.getPostingQuotas(order.instrument().id(), 0, MAX_EXAMINED_POSTINGS).stream()
+        return engine.getQueries().getPostingQuotas(order.instrument().id(), 0, MAX_EXAMINED_POSTINGS).stream()
                 .filter(posting -> posting.side() != order.side()
                         && posting.state() == PostingState.ACTIVE
                         && !counterparties.mayBeBlocked(

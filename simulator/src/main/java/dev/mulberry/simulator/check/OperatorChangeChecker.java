@@ -103,7 +103,8 @@ final class OperatorChangeChecker {
             case ORDER_EXPIRED -> {
                 // A halt alone expires a queued order.
                 if (event.getReason() == Reason.HALTED
-                        && (restingOrders.contains(request) || !engine.isHalted(event.getInstrumentId()))) {
+                        && (restingOrders.contains(request)
+                                || !engine.getControls().isHalted(event.getInstrumentId()))) {
                     checkEnd(committed, request, shard);
                 }
             }
@@ -140,7 +141,7 @@ final class OperatorChangeChecker {
 
     /** Sees every replica after each entry too, because a shard that may not stamp logs no event for a disable. */
     void recordDisabledAccounts(ViewKey view, ShardEngine engine) {
-        for (int accountId : engine.getDisabledAccountIds()) {
+        for (int accountId : engine.getControls().getDisabledAccountIds()) {
             for (int origin = 0; origin < NodeId.MAX_SITE_COUNT; origin++) {
                 lastDisabledIndexes.merge(
                         new AccountLog(accountId, view.shard(), origin), engine.getLastIndex(origin), Math::max);
@@ -150,9 +151,9 @@ final class OperatorChangeChecker {
 
     private void checkFill(ViewKey view, CommittedEvent fill, ShardEngine engine) {
         Event event = fill.event();
-        require(!engine.isHalted(event.getInstrumentId()), "fill during a halt: %s", fill);
+        require(!engine.getControls().isHalted(event.getInstrumentId()), "fill during a halt: %s", fill);
         require(
-                Arrays.stream(engine.getDisabledAccountIds())
+                Arrays.stream(engine.getControls().getDisabledAccountIds())
                         .noneMatch(id -> id == event.getAccountId() || id == event.getPostingAccountId()),
                 "fill of a disabled account: %s",
                 fill);

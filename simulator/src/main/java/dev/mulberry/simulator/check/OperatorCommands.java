@@ -51,7 +51,7 @@ public final class OperatorCommands {
         String argument = arguments.isEmpty() ? "" : arguments.getFirst();
         String id = arguments.size() > 1 ? arguments.get(1) : "";
         boolean hasId = streamRunningNodes(site)
-                .allMatch(node -> node.getSiteRulesVersion() >= OperatorCommand.ID_RULES_VERSION);
+                .allMatch(node -> node.getSiteState().getSiteRulesVersion() >= OperatorCommand.ID_RULES_VERSION);
         Optional<OperatorCommand> attempt = readData(site)
                 .flatMap(data -> parseScope(name, argument, data)
                         .map(scope -> new OperatorCommand(
@@ -81,7 +81,7 @@ public final class OperatorCommands {
     void recordCommit(ViewKey view, Shard shard) {
         ReferenceData data = shard.getNodeContext().getReferenceData();
         recordData(view.site(), data);
-        if (shard.getEngine().getControlVersion() >= data.getVersion()) {
+        if (shard.getEngine().getControls().getControlVersion() >= data.getVersion()) {
             appliedVersions.merge(view, data.getRestrictionVersion(), OperatorCommand::mergeVersions);
         }
     }

@@ -56,11 +56,12 @@ final class QuoteProtectionChecker {
             return Optional.empty();
         }
         List<Integer> counts = engines.stream()
-                .map(engine -> engine.getQuoteProtections().getTriggerCount(dealerId))
+                .map(engine -> engine.getControls().getQuoteProtections().getTriggerCount(dealerId))
                 .distinct()
                 .toList();
         boolean isReported = engines.stream()
-                .anyMatch(engine -> counts.contains(engine.getQuoteProtections().getReportedCount(dealerId)));
+                .anyMatch(engine -> counts.contains(
+                        engine.getControls().getQuoteProtections().getReportedCount(dealerId)));
         return counts.size() <= 1 && isReported
                 ? Optional.empty()
                 : Optional.of("a site's shards have the trigger counts " + counts + ", reported=" + isReported);
@@ -71,8 +72,9 @@ final class QuoteProtectionChecker {
         Deque<Fill> fills = fillsSinceWithdrawal.computeIfAbsent(view, _ -> new ArrayDeque<>());
         Fill fill = new Fill(
                 shardTimeNanos,
-                engine.computeValue(
-                        event.getInstrumentId(), event.get(EventField.PRICE), event.get(EventField.QUANTITY)),
+                engine.getControls()
+                        .computeValue(
+                                event.getInstrumentId(), event.get(EventField.PRICE), event.get(EventField.QUANTITY)),
                 new RequestKey(event.getAccountId(), event.getRequestId()));
         long windowValue = fills.stream().mapToLong(Fill::value).sum();
         require(

@@ -123,8 +123,11 @@ public final class RestoreChecker {
     }
 
     private static boolean isFinished(ShardEngine engine) {
-        return engine.isHalted(Protocol.ALL_INSTRUMENTS)
-                && engine.getPostingCount() + engine.getWaitingOrderCount() + engine.getPendingRequestCount() == 0;
+        return engine.getControls().isHalted(Protocol.ALL_INSTRUMENTS)
+                && engine.getQueries().getPostingCount()
+                                + engine.getQueries().getWaitingOrderCount()
+                                + engine.getQueries().getPendingRequestCount()
+                        == 0;
     }
 
     private static boolean continuesMatch(CommittedEvent last, CommittedEvent next) {

@@ -26,7 +26,7 @@ final class StoppedPostingChecker {
             return;
         }
         for (int instrumentId : instrumentIds) {
-            for (PostingQuota quota : engine.getPostingQuotas(instrumentId, 0, Integer.MAX_VALUE)) {
+            for (PostingQuota quota : engine.getQueries().getPostingQuotas(instrumentId, 0, Integer.MAX_VALUE)) {
                 if (quota.state() == PostingState.CANCEL_PENDING) {
                     stoppedPostings.add(
                             new StoppedPosting(viewKey, new RequestKey(quota.accountId(), quota.requestId())));

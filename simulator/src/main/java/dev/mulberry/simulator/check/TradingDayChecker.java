@@ -43,7 +43,9 @@ public final class TradingDayChecker {
     static void checkCommit(CommittedEvent committed, Shard shard, BooleanSupplier isPosting) {
         Event event = committed.event();
         ShardEngine engine = shard.getEngine();
-        if (event.getType() == EventType.REJECTED && event.getReason() == Reason.HALTED && engine.isPreOpen()) {
+        if (event.getType() == EventType.REJECTED
+                && event.getReason() == Reason.HALTED
+                && engine.getControls().isPreOpen()) {
             require(
                     !isPosting.getAsBoolean()
                             || hasOwnHalt(engine, event)
@@ -56,12 +58,12 @@ public final class TradingDayChecker {
         }
         boolean isPosted = event.getType() == EventType.POSTED;
         require(
-                !engine.isHalted(event.getInstrumentId())
-                        || (isPosted && engine.isPreOpen() && !hasOwnHalt(engine, event)),
+                !engine.getControls().isHalted(event.getInstrumentId())
+                        || (isPosted && engine.getControls().isPreOpen() && !hasOwnHalt(engine, event)),
                 "a halt or the pre-open admitted %s",
                 committed);
         ReferenceData data = shard.getNodeContext().getReferenceData();
-        if (engine.getControlVersion() == data.getVersion()) {
+        if (engine.getControls().getControlVersion() == data.getVersion()) {
             checkPhase(committed, data, isPosted ? TradingPhase.PRE_OPEN : TradingPhase.OPEN);
         }
     }
@@ -103,6 +105,7 @@ public final class TradingDayChecker {
     }
 
     private static boolean hasOwnHalt(ShardEngine engine, Event event) {
-        return Arrays.stream(engine.getHaltedInstrumentIds()).anyMatch(id -> id == event.getInstrumentId());
+        return Arrays.stream(engine.getControls().getHaltedInstrumentIds())
+                .anyMatch(id -> id == event.getInstrumentId());
     }
 }

@@ -16,7 +16,11 @@ public final class ZoneChecker {
     public static Optional<String> findDependentGroup(
             List<SimulatedNode> siteNodes, Map<Integer, String> zonesByNodeId) {
         for (SimulatedNode node : siteNodes) {
-            if (!node.getNode().getContext().getOutOfServiceNodeIds().isEmpty()) {
+            if (!node.getNode()
+                    .getContext()
+                    .getSiteState()
+                    .getOutOfServiceNodeIds()
+                    .isEmpty()) {
                 return Optional.empty();
             }
             for (ReplicaStatus status : node.getNode().getReplicaStatuses().getStatuses()) {

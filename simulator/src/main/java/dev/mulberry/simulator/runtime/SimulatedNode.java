@@ -203,7 +203,7 @@ public final class SimulatedNode {
     public void shutDown() {
         NodeProcess stopping = process;
         if (stopping != null) {
-            stopping.getNode().getContext().beginShutdown();
+            stopping.getNode().getContext().getHealth().beginShutdown();
             cluster.getScheduler().schedule(ReplicaHost.SHUTDOWN_DELAY, () -> {
                 if (stopping.equals(process)) {
                     kill();

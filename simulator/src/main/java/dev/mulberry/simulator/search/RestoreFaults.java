@@ -140,7 +140,7 @@ final class RestoreFaults {
                 && siteNodes.stream()
                         .anyMatch(node -> !node.isRunning()
                                 || !node.getNode().isReady()
-                                || node.getNode().getContext().isShuttingDown()
+                                || node.getNode().getContext().getHealth().isShuttingDown()
                                 || Arrays.stream(node.getGroups())
                                         .anyMatch(group ->
                                                 node.getRaftGroup(group).getWitnessId() != RaftGroup.NO_NODE));

@@ -40,7 +40,8 @@ final class RiskWorkload {
         if (seed % SEEDS_PER_RISK_CONTROLS != 2
                 || simulation.getLiveNodes().stream()
                         .anyMatch(node ->
-                                node.getNode().getContext().getSiteRulesVersion() < DailyLimit.FIRST_RULES_VERSION)) {
+                                node.getNode().getContext().getSiteState().getSiteRulesVersion()
+                                        < DailyLimit.FIRST_RULES_VERSION)) {
             return;
         }
         setRiskRules(simulation.getInstruments().getLast());

@@ -282,8 +282,9 @@ public record SeedRun(
                 && simulation.getCommittedLogs().getEvents().stream()
                         .noneMatch(committed -> committed.event().getInstrumentId() == instrument.id())
                 && simulation.getLiveNodes().stream()
-                        .allMatch(node -> node.getNode().getContext().getSiteRulesVersion()
-                                >= InstrumentControls.MIN_FILL_RULES_VERSION);
+                        .allMatch(node ->
+                                node.getNode().getContext().getSiteState().getSiteRulesVersion()
+                                        >= InstrumentControls.MIN_FILL_RULES_VERSION);
         if (hasRule) {
             simulation.awaitResult(simulation
                     .getOperator("a")

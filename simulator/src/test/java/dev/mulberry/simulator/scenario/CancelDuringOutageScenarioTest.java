@@ -33,7 +33,8 @@ class CancelDuringOutageScenarioTest extends Scenario {
             node.setDiskLatency(Duration.ofMillis(100));
             node.getClock().setOffset(Duration.ZERO);
         });
-        simulation.runUntil("the cancel is final", () -> getEngine("b").getPostingCount() == 0);
+        simulation.runUntil(
+                "the cancel is final", () -> getEngine("b").getQueries().getPostingCount() == 0);
 
         assertThat(listEvents("b", EventType.RESUMED)).isEmpty();
     }
@@ -57,7 +58,7 @@ class CancelDuringOutageScenarioTest extends Scenario {
         for (int second = 0; second < 5; second++) {
             remoteSession.send(MassCancel::ofAllInstruments);
             runForMillis(1000);
-            assertThat(getEngine("b").getWaitingOrderCount()).isZero();
+            assertThat(getEngine("b").getQueries().getWaitingOrderCount()).isZero();
         }
 
         assertThat(listEvents("b", EventType.MASS_CANCEL_APPLIED)).hasSize(1);

@@ -98,7 +98,8 @@ class ChangeIdScenarioTest extends OperatorScenario {
 
         assertThat(result).isCompletedExceptionally();
         assertThat(result.exceptionNow()).hasMessageContaining("with id " + ID + " has already ended");
-        assertThat(getEngine("b").isHalted(Protocol.ALL_INSTRUMENTS)).isFalse();
+        assertThat(getEngine("b").getControls().isHalted(Protocol.ALL_INSTRUMENTS))
+                .isFalse();
         assertThat(order.isFinal()).isFalse();
     }
 

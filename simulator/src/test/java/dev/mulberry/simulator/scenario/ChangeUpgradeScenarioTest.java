@@ -134,7 +134,7 @@ class ChangeUpgradeScenarioTest extends OperatorScenario {
         simulation.getLiveSiteNames().forEach(this::cyclePower);
         runForMillis(5_000);
         assertThat(countCheckpoints()).containsOnly(0L);
-        assertThat(getEngine("a").getPostingCount()).isEqualTo(2);
+        assertThat(getEngine("a").getQueries().getPostingCount()).isEqualTo(2);
     }
 
     @Test

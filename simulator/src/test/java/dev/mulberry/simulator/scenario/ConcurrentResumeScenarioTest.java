@@ -43,7 +43,7 @@ class ConcurrentResumeScenarioTest extends OperatorScenario {
         healLinks();
 
         List<Boolean> haltsBySite = List.of("a", "b", "c").stream()
-                .map(site -> getEngine(site).isHalted(Protocol.ALL_INSTRUMENTS))
+                .map(site -> getEngine(site).getControls().isHalted(Protocol.ALL_INSTRUMENTS))
                 .toList();
         runCommand("a", "resume", "");
         assertThat(haltsBySite).containsOnly(false);

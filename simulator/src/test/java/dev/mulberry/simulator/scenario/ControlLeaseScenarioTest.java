@@ -308,6 +308,7 @@ class ControlLeaseScenarioTest extends Scenario {
                 .awaitLeader("a", SHARD_ID)
                 .getShard(SHARD_ID)
                 .getEngine()
+                .getControls()
                 .isHalted(instrument.id());
     }
 

@@ -72,7 +72,8 @@ class DelayedRestrictionScenarioTest extends Scenario {
         cut.heal();
         runForMillis(4000);
 
-        assertThat(List.of("a", "b", "c")).allMatch(site -> getEngine(site).getPostingCount() == 0);
+        assertThat(List.of("a", "b", "c"))
+                .allMatch(site -> getEngine(site).getQueries().getPostingCount() == 0);
     }
 
     private void setClockOffsetOfSiteC(Duration offset) {

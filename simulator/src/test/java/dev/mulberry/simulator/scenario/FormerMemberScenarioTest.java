@@ -47,7 +47,8 @@ class FormerMemberScenarioTest extends Scenario {
             runForMillis(3000);
         }
 
-        assertThat(getEngine("b").isReachable(NodeId.parseSiteName("a"))).isTrue();
+        assertThat(getEngine("b").getShipping().isReachable(NodeId.parseSiteName("a")))
+                .isTrue();
     }
 
     @ParameterizedTest

@@ -86,7 +86,7 @@ class FullDiskRestartScenarioTest extends Scenario {
         }
         runForMillis(2000);
         assertThat(simulation.getNodes("a"))
-                .allMatch(node -> node.getNode().getContext().isDiskNearlyFull());
+                .allMatch(node -> node.getNode().getContext().getDisk().isDiskNearlyFull());
     }
 
     private static void restartNode(SimulatedNode node, NodeSettings settings) {

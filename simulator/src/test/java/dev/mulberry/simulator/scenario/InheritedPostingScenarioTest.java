@@ -58,7 +58,8 @@ class InheritedPostingScenarioTest extends Scenario {
         Post post = postOffer(dealerAtC, 900).getRequest();
         Fault importCut = dropMessages(Links.oneWay("a c", "b").and(Scenario::isEventBatch));
         dealerAtC.send(id -> Amend.ofQuantity(id, post, 400));
-        simulation.runUntil("site a has the reduction", () -> getEngine("a").getPendingRequestCount() > 0);
+        simulation.runUntil(
+                "site a has the reduction", () -> getEngine("a").getQueries().getPendingRequestCount() > 0);
         dropMessages(Links.oneWay("c", "a b"));
         runForMillis(200);
         dealerAtA.send(id -> Amend.ofQuantity(id, post, 900));

@@ -56,7 +56,7 @@ class InitialRulesScenarioTest extends Scenario {
 
         assertThat(listEvents("c", EventType.MASS_CANCELLED)).isEmpty();
         assertThat(listEvents("a", EventType.MASS_CANCEL_APPLIED)).hasSize(1);
-        assertThat(getEngine("a").getPostingCount()).isZero();
+        assertThat(getEngine("a").getQueries().getPostingCount()).isZero();
     }
 
     private static boolean isRulesCall(Message message) {

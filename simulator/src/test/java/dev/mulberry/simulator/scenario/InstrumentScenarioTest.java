@@ -76,8 +76,9 @@ class InstrumentScenarioTest extends Scenario {
                             .awaitOutcome(buyLots(site, 1, TimeInForce.DAY))
                             .getReason())
                     .isEqualTo(Reason.HALTED);
-            assertThat(getEngine(site).isHalted(instrument.id())).isTrue();
-            assertThat(getEngine(site).getPostingCount() + getEngine(site).getWaitingOrderCount())
+            assertThat(getEngine(site).getControls().isHalted(instrument.id())).isTrue();
+            assertThat(getEngine(site).getQueries().getPostingCount()
+                            + getEngine(site).getQueries().getWaitingOrderCount())
                     .isZero();
         }
         HistoryQuery query = HistoryQuery.ofInstrument(instrument, HistoryView.STABLE);

@@ -47,6 +47,6 @@ class MatchingScenarioTest extends Scenario {
         postOffer(connectDealer("b"), 30);
 
         assertThat(buy(trader, 30)).isEqualTo(30);
-        assertThat(getEngine("a").getWaitingOrderCount()).isEqualTo(DeepBookWorkload.ORDER_COUNT);
+        assertThat(getEngine("a").getQueries().getWaitingOrderCount()).isEqualTo(DeepBookWorkload.ORDER_COUNT);
     }
 }

@@ -66,7 +66,7 @@ class MissedChangeScenarioTest extends OperatorScenario {
         healLinks();
 
         assertThat(order.getFilledQuantity()).isZero();
-        assertThat(getEngine("a").getPostingCount()).isZero();
+        assertThat(getEngine("a").getQueries().getPostingCount()).isZero();
     }
 
     @ParameterizedTest
@@ -97,7 +97,7 @@ class MissedChangeScenarioTest extends OperatorScenario {
         assertThat(buyLocally(trader, 5)).isEqualTo(5);
         healLinks();
 
-        assertThat(getEngine("a").getPostingCount()).isZero();
+        assertThat(getEngine("a").getQueries().getPostingCount()).isZero();
     }
 
     @Test

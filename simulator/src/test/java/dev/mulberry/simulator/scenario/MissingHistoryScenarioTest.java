@@ -107,7 +107,12 @@ class MissingHistoryScenarioTest extends Scenario {
             runForMillis(40);
         }
 
-        assertThat(getEngine("c").getInheritedPositions().getFirst().index()).isPositive();
+        assertThat(getEngine("c")
+                        .getShipping()
+                        .getInheritedPositions()
+                        .getFirst()
+                        .index())
+                .isPositive();
         assertThat(listEvents("c")).hasSize(eventCount);
         assertThat(simulation.getNodes("c")).noneMatch(node -> node.getNode().isReady());
         importCut.heal();
@@ -366,7 +371,12 @@ class MissingHistoryScenarioTest extends Scenario {
         runCommand("a", "site.join", site);
         simulation.replaceSite(site);
         simulation.awaitReadiness();
-        assertThat(getEngine(site).getInheritedPositions().getFirst().index()).isPositive();
+        assertThat(getEngine(site)
+                        .getShipping()
+                        .getInheritedPositions()
+                        .getFirst()
+                        .index())
+                .isPositive();
     }
 
     private String sendRetirement(String... arguments) {

@@ -50,7 +50,7 @@ class MistakenBootstrapScenarioTest extends Scenario {
 
     private void assertRulesVersion(int expectedVersion) {
         assertThat(simulation.getLiveNodes())
-                .extracting(node -> node.getNode().getContext().getSiteRulesVersion())
+                .extracting(node -> node.getNode().getContext().getSiteState().getSiteRulesVersion())
                 .containsOnly(expectedVersion);
     }
 }

@@ -75,7 +75,7 @@ class MixedReleaseRetirementScenarioTest extends Scenario {
                         getNode("a1").getNode().getContext().getReferenceData(), SITE_A, SITE_C))
                 .isTrue();
         assertThat(simulation.getLiveNodes())
-                .extracting(node -> node.getNode().getContext().getSiteRulesVersion())
+                .extracting(node -> node.getNode().getContext().getSiteState().getSiteRulesVersion())
                 .containsOnly(MIN_RULES_VERSION);
 
         destroySite("a");

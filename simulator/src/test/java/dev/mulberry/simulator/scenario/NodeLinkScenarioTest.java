@@ -74,10 +74,10 @@ class NodeLinkScenarioTest extends Scenario {
         runForMillis(9000);
         assertThat(findLeaderAtB(0)).isEqualTo(leader);
 
-        leader.getNode().getContext().setWarmingUp(true);
+        leader.getNode().getContext().getHealth().setWarmingUp(true);
         runForMillis(1000);
         assertThat(findLeaderAtB(0)).isNotEqualTo(leader);
-        leader.getNode().getContext().setWarmingUp(false);
+        leader.getNode().getContext().getHealth().setWarmingUp(false);
     }
 
     @Test

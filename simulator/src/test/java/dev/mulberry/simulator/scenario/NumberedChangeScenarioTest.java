@@ -94,7 +94,7 @@ class NumberedChangeScenarioTest extends OperatorScenario {
         runCommand("a", "close", "");
         healLinks();
 
-        boolean isHalted = getEngine("c").isHalted(Protocol.ALL_INSTRUMENTS);
+        boolean isHalted = getEngine("c").getControls().isHalted(Protocol.ALL_INSTRUMENTS);
         runCommand("a", "resume", "");
         assertThat(isHalted).isTrue();
         assertThat(order.getReason()).isEqualTo(Reason.HALTED);
@@ -110,8 +110,8 @@ class NumberedChangeScenarioTest extends OperatorScenario {
         healLinks();
         replaceSiteC();
 
-        assertThat(getEngine("a").getCloseCount()).isEqualTo(1);
-        assertThat(getEngine("c").getCloseCount()).isEqualTo(2);
+        assertThat(getEngine("a").getControls().getCloseCount()).isEqualTo(1);
+        assertThat(getEngine("c").getControls().getCloseCount()).isEqualTo(2);
     }
 
     private boolean isSecondCloseRunAtTheHeal(List<String> closingSites, int resumeDelayMillis) {

@@ -115,7 +115,9 @@ class OperatorChangeScenarioTest extends OperatorScenario {
         healFault(cut);
 
         assertThat(orders).noneMatch(TrackedRequest::isFinal);
-        assertThat(getEngine("c").getPostingCount()).as("%s", posting).isEqualTo(1);
+        assertThat(getEngine("c").getQueries().getPostingCount())
+                .as("%s", posting)
+                .isEqualTo(1);
     }
 
     @ParameterizedTest
@@ -144,7 +146,8 @@ class OperatorChangeScenarioTest extends OperatorScenario {
         healFault(cut);
 
         assertThat(order.isFinal()).isNotEqualTo(isOnBothSides);
-        assertThat(getEngine("c").getPostingCount()).isEqualTo(isOnBothSides || !command.equals("close") ? 1 : 0);
+        assertThat(getEngine("c").getQueries().getPostingCount())
+                .isEqualTo(isOnBothSides || !command.equals("close") ? 1 : 0);
     }
 
     @Test
@@ -192,7 +195,7 @@ class OperatorChangeScenarioTest extends OperatorScenario {
         TrackedRequest<Order> order = placeRestingOrder(connectTrader("c"));
         healFault(cut);
 
-        boolean isHalted = getEngine("c").isHalted(Protocol.ALL_INSTRUMENTS);
+        boolean isHalted = getEngine("c").getControls().isHalted(Protocol.ALL_INSTRUMENTS);
         runCommand("a", "resume", "");
         assertThat(isHalted).isTrue();
         assertThat(order.isFinal()).isNotEqualTo(isSameClose);

@@ -48,6 +48,7 @@ class ProtectionAfterRetirementScenarioTest extends Scenario {
 
         assertThat(awaitFilledQuantity(order)).isEqualTo(quantity);
         long quantityAtWorsePrice = getEngine("a")
+                .getQueries()
                 .getPostingQuotas(getInstrument().id(), 0, 2)
                 .getLast()
                 .filled();

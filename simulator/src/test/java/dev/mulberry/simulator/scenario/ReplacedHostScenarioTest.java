@@ -78,7 +78,8 @@ class ReplacedHostScenarioTest extends Scenario {
         runForMillis(1500);
 
         assertThat(buyLocally(trader, 1)).isZero();
-        assertThat(getEngine("c").isRetired(NodeId.parseSiteName("c"), 0)).isTrue();
+        assertThat(getEngine("c").getShipping().isRetired(NodeId.parseSiteName("c"), 0))
+                .isTrue();
         assertThat(simulation.getNodes("c")).noneMatch(node -> node.getNode().isReady());
         assertThat(runCommand("a", "status")).contains("it refuses a process named c1", "incarnation 1 has replaced");
         assertHaltIsRefused("c");

@@ -67,8 +67,10 @@ class ReplacementStartScenarioTest extends Scenario {
         simulation.replaceSite("c");
         runForMillis(5000);
 
-        assertThat(getNode("c1").getNode().getContext().isDraining()).isFalse();
-        assertThat(getNode("b1").getNode().getContext().isDraining()).isTrue();
+        assertThat(getNode("c1").getNode().getContext().getHealth().isDraining())
+                .isFalse();
+        assertThat(getNode("b1").getNode().getContext().getHealth().isDraining())
+                .isTrue();
     }
 
     @Test

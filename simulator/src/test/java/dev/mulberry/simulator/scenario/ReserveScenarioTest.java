@@ -30,7 +30,9 @@ class ReserveScenarioTest extends Scenario {
         posting = postOffer(dealer, 300);
         assertThat(traders.stream().mapToLong(trader -> buyLocally(trader, 100)).sum())
                 .isEqualTo(SOLD_QUANTITY);
-        simulation.runUntil("site a knows of the reserve", () -> getEngine("a").getTotalReserve(2) == 60);
+        simulation.runUntil(
+                "site a knows of the reserve",
+                () -> getEngine("a").getShipping().getTotalReserve(2) == 60);
         runForMillis(300);
     }
 
@@ -40,7 +42,9 @@ class ReserveScenarioTest extends Scenario {
         TrackedRequest<Amend> reduction = simulation.awaitAnswer(dealer.amend(posting, SOLD_QUANTITY + 40));
         simulation.runUntil(
                 "the peers hold the reserve",
-                () -> getEngine("a").getTotalShare(0) + getEngine("b").getTotalShare(1) == 60);
+                () -> getEngine("a").getShipping().getTotalShare(0)
+                                + getEngine("b").getShipping().getTotalShare(1)
+                        == 60);
         assertThat(buyLocally(connectTrader("a"), 100) + buyLocally(connectTrader("b"), 100))
                 .isEqualTo(60);
         assertThat(reduction.isSettled()).isFalse();

@@ -47,7 +47,7 @@ class RulesUpgradeScenarioTest extends Scenario {
         runCommand("a", "accounts.enable", "dealer-1");
         cut.heal();
         runForMillis(4_000);
-        long postingCount = getEngine("b").getPostingCount();
+        long postingCount = getEngine("b").getQueries().getPostingCount();
         oldRelease.heal();
         runForMillis(2_500);
 
@@ -65,7 +65,7 @@ class RulesUpgradeScenarioTest extends Scenario {
         postOffer(connectDealer("b"), 90);
         cut.heal();
         runForMillis(4_000);
-        long postingCount = getEngine("b").getPostingCount();
+        long postingCount = getEngine("b").getQueries().getPostingCount();
         oldRelease.heal();
         runForMillis(2_500);
 
@@ -110,7 +110,8 @@ class RulesUpgradeScenarioTest extends Scenario {
         runForMillis(3_000);
 
         assertThat(simulation.getLiveNodes())
-                .allMatch(node -> node.getNode().getContext().getSiteRulesVersion() == MAX_RULES_VERSION);
+                .allMatch(
+                        node -> node.getNode().getContext().getSiteState().getSiteRulesVersion() == MAX_RULES_VERSION);
     }
 
     /** Starts nodes whose directories are those of an older release, and of which one seems to run it still. */

@@ -43,6 +43,7 @@ class SiteFromSnapshotScenarioTest extends Scenario {
         assertThat(sumCounters("shipping_imported_events")).isLessThan(MAX_IMPORTED_EVENT_COUNT);
         assertThat(sumCounters("history_pages_fetched")).isZero();
         assertThat(getEngine("c")
+                        .getQueries()
                         .mayHaveRun(
                                 predecessorOrder.getAccountId(),
                                 predecessorOrder.getRequest().requestId(),
@@ -193,7 +194,7 @@ class SiteFromSnapshotScenarioTest extends Scenario {
                 .orElse(null);
         return engine == null
                 ? 0
-                : engine.getInheritedPositions().stream()
+                : engine.getShipping().getInheritedPositions().stream()
                         .mapToLong(IndexAndHash::index)
                         .sum();
     }

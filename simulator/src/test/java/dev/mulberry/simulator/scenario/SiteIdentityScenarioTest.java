@@ -40,7 +40,8 @@ class SiteIdentityScenarioTest extends Scenario {
 
         assertThat(listEvents("c", EventType.FILL)).hasSize(diskCount == 1 ? fillCount + 1 : fillCount);
         assertThat(nodes).noneMatch(node -> node.getNode().isReady());
-        assertThat(nodes).noneMatch(node -> node.getShard(0).getEngine().isAdmitted(SITE_C, 1));
+        assertThat(nodes)
+                .noneMatch(node -> node.getShard(0).getEngine().getShipping().isAdmitted(SITE_C, 1));
         nodes.forEach(node -> restartOnDisk(node, currentDisks.get(nodes.indexOf(node))));
         attestSite("c");
     }

@@ -114,7 +114,7 @@ class SiteReplacementScenarioTest extends Scenario {
         destroySite("b");
         runCommand("a", "site.retire", "b");
         runForMillis(2000);
-        assertThat(getEngine("a").canVoteByProxy(SITE_C)).isTrue();
+        assertThat(getEngine("a").getShipping().canVoteByProxy(SITE_C)).isTrue();
         relayCut.heal();
         retireSite("b", SITE_B);
 
@@ -212,7 +212,8 @@ class SiteReplacementScenarioTest extends Scenario {
         cut.heal();
         retireSite("c", SITE_C);
 
-        simulation.runUntil("no request is pending", () -> getEngine("a").getPendingRequestCount() == 0);
+        simulation.runUntil(
+                "no request is pending", () -> getEngine("a").getQueries().getPendingRequestCount() == 0);
     }
 
     @ParameterizedTest

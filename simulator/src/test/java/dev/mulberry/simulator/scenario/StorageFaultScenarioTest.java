@@ -31,7 +31,7 @@ class StorageFaultScenarioTest extends Scenario {
         runForMillis(4000);
 
         assertThat(buyLocally(trader, 1)).isZero();
-        assertThat(getEngine("a").isReachable(1)).isFalse();
+        assertThat(getEngine("a").getShipping().isReachable(1)).isFalse();
         assertThat(listProblems())
                 .anyMatch(problem -> problem.startsWith("a") && problem.contains("cannot log events"));
     }
@@ -180,6 +180,7 @@ class StorageFaultScenarioTest extends Scenario {
     private void assertCancelStopsPosting(SimulatedClient dealer, TrackedRequest<Post> posting) {
         simulation.awaitAnswer(dealer.cancel(posting));
         assertThat(getEngine("a")
+                        .getQueries()
                         .isFillable(
                                 posting.getAccountId(),
                                 posting.getRequest().requestId(),

@@ -188,7 +188,8 @@ class TradingDayScenarioTest extends OperatorScenario {
         runUntilMillisAfter(night.closeTime(), 50);
 
         assertThat(listEvents("c", EventType.VENUE_CLOSED)).isEmpty();
-        assertThat(getEngine("c").isHalted(Protocol.ALL_INSTRUMENTS)).isTrue();
+        assertThat(getEngine("c").getControls().isHalted(Protocol.ALL_INSTRUMENTS))
+                .isTrue();
     }
 
     @Test

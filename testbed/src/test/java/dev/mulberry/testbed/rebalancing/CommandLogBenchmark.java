@@ -92,7 +92,9 @@ final class CommandLogBenchmark {
                 entryNanos.getTotalCount(),
                 entryNanos.getValueAtPercentile(99) / 1000,
                 entryNanos.getValueAtPercentile(99.99) / 1000,
-                Arrays.stream(engines).mapToInt(ShardEngine::getPostingCount).sum(),
+                Arrays.stream(engines)
+                        .mapToInt(engine -> engine.getQueries().getPostingCount())
+                        .sum(),
                 Arrays.stream(engines)
                         .mapToLong(engine -> engine.getRunningHash(0))
                         .sum());

@@ -75,8 +75,8 @@ final class ReplayTotals {
 
     /** Adds what site c holds when the load ends, or when it is cut off. */
     void addHoldings(ShardEngine engine) {
-        share.add(engine.getTotalShare(engine.getSettings().site()));
-        reserve.add(engine.getTotalReserve(engine.getSettings().site()));
+        share.add(engine.getShipping().getTotalShare(engine.getSettings().site()));
+        reserve.add(engine.getShipping().getTotalReserve(engine.getSettings().site()));
     }
 
     /** Adds what a peer counts as site c's after the cut. */

@@ -117,7 +117,8 @@ final class ShardReplay {
         }
         if (cutMillis < durationMillis) {
             ShardEngine peer = sites.getFirst().engine;
-            totals.addStrandedQuantity(peer.getTotalShare(CUT_SITE) + peer.getTotalReserve(CUT_SITE));
+            totals.addStrandedQuantity(peer.getShipping().getTotalShare(CUT_SITE)
+                    + peer.getShipping().getTotalReserve(CUT_SITE));
         }
         sites.forEach(site -> site.engine.releaseMemory());
     }
