@@ -67,6 +67,7 @@ describes its own time. The [manual](../docs/README.md) describes today's produc
 | [How is history indexed?](decisions/history-files.md) | By its file names | Yes |
 | [Who reads and writes history?](decisions/history-thread.md) | One thread per shard loop, of whose time reads get half | Yes |
 | [Must a new replica or site have the history before it trades?](decisions/snapshot-first-recovery.md) | No: it starts from a snapshot, and fetches the newest events first | Yes |
+| [How is history fetched over a slow link, from peers that may lack it?](decisions/history-fetch.md) | With explicit refusals, a window that the requester names, and an adaptive timeout | Yes |
 | [How does a status query avoid scanning history?](decisions/request-index.md) | A tree of id ranges per account, built while the node is idle | Yes |
 | [What does a start pay for old changes of reference data?](decisions/shared-reference-data.md) | Their rows only: versions share their pages | Yes |
 | [How does a replica catch up?](decisions/state-transfer.md) | Snapshot and history are fetched independently | Yes |

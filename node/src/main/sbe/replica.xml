@@ -47,6 +47,8 @@
   <sbe:message name="HistoryRequest" id="5">
     <field name="origin" id="1" type="uint8"/>
     <field name="fromIndex" id="2" type="int64"/>
+    <field name="toIndex" id="3" type="int64"/>
+    <field name="windowPageCount" id="4" type="uint8"/>
   </sbe:message>
 
   <sbe:message name="HistoryData" id="6">
@@ -77,9 +79,17 @@
   <sbe:message name="ArchiveRequest" id="9" sinceVersion="2">
     <field name="origin" id="1" type="uint8"/>
     <field name="fromIndex" id="2" type="int64"/>
+    <field name="toIndex" id="3" type="int64"/>
   </sbe:message>
 
   <sbe:message name="ArchiveMissing" id="10" sinceVersion="2">
     <field name="origin" id="1" type="uint8"/>
+  </sbe:message>
+
+  <sbe:message name="HistoryUnavailable" id="11" sinceVersion="2">
+    <field name="origin" id="1" type="uint8"/>
+    <field name="fromIndex" id="2" type="int64"/>
+    <field name="gapEndIndex" id="3" type="int64"/>
+    <field name="runningHash" id="4" type="int64"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -1,6 +1,5 @@
 package dev.mulberry.node.replica;
 
-import dev.mulberry.node.replica.TransferMessage.HistoryRequest;
 import dev.mulberry.storage.history.HistoryEvent;
 import dev.mulberry.storage.history.HistoryGap;
 import dev.mulberry.storage.history.IndexAndHash;
@@ -17,7 +16,7 @@ import java.util.List;
  * gap's end as that is before the log's. The ranges double, and an event waits for at most three times as many as follow it.
  */
 final class GapSchedule {
-    private record Fetch(HistoryRequest request, long laterEventCount) {}
+    private record Fetch(HistoryRange range, long laterEventCount) {}
 
     private final int minRangeEventCount;
 
@@ -37,8 +36,8 @@ final class GapSchedule {
         archivedIndexes[origin] = Math.max(archivedIndexes[origin], index);
     }
 
-    /** Returns requests for the gaps that are no damage, newest first. */
-    List<HistoryRequest> listRequests(ShardHistory files) {
+    /** Returns the ranges to fetch for the gaps that are no damage, newest first. */
+    List<HistoryRange> listRanges(ShardHistory files) {
         List<Fetch> fetches = new ArrayList<>();
         for (int origin = 0; origin < anchorIndexes.length; origin++) {
             OriginLog log = files.getLog(origin);
@@ -55,12 +54,13 @@ final class GapSchedule {
                         mayHaveAnchor = false;
                         fromIndex = chooseAnchor(origin, gap, rangeEventCount);
                     }
-                    fetches.add(new Fetch(new HistoryRequest(origin, fromIndex), laterEventCount));
+                    fetches.add(new Fetch(
+                            new HistoryRange(origin, fromIndex, gap.last().index()), laterEventCount));
                 }
             }
         }
         fetches.sort(Comparator.comparingLong(Fetch::laterEventCount));
-        return fetches.stream().map(Fetch::request).toList();
+        return fetches.stream().map(Fetch::range).toList();
     }
 
     /** Splits the gap of {@code log} at {@code event}, and returns true, if that is the requested anchor. */
@@ -71,6 +71,20 @@ final class GapSchedule {
         anchorIndexes[origin] = 0;
         log.splitGap(new IndexAndHash(event.getIndex(), event.getRunningHash()));
         return true;
+    }
+
+    /**
+     * Splits a gap of {@code log} where a peer's stored events begin. A peer that is itself fetching fills its gap towards that position, so
+     * an anchor just before it would be the last event to become available.
+     */
+    void splitAtPeerGapEnd(int origin, OriginLog log, IndexAndHash position) {
+        if (log.getGaps().stream()
+                .anyMatch(gap -> gap.cause() != HistoryGap.Cause.DAMAGED
+                        && gap.contains(position.index())
+                        && position.index() < gap.last().index())) {
+            anchorIndexes[origin] = 0;
+            log.splitGap(position);
+        }
     }
 
     /** An anchor stays while the log grows, so that the answer to an earlier request still counts. */

@@ -1,163 +1,168 @@
 package dev.mulberry.node.replica;
 
-import dev.mulberry.node.replica.TransferMessage.ArchiveRequest;
-import dev.mulberry.node.replica.TransferMessage.HistoryMissing;
+import dev.mulberry.node.replica.SourceRotation.Attempt;
 import dev.mulberry.node.replica.TransferMessage.HistoryRequest;
-import dev.mulberry.node.runtime.NodeContext;
-import dev.mulberry.node.runtime.NodeStateSetting;
-import dev.mulberry.storage.history.IndexAndHash;
+import dev.mulberry.node.replica.TransferMessage.HistoryUnavailable;
+import dev.mulberry.raft.RaftGroup;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses which peer a replica asks for which missing events. Each peer may lack other events, and some may be lost on all of
- * them, so unanswered requests rotate through every pair of a peer and a range.
+ * Requests a replica's missing events, from one source at a time, and stays with a source that delivers.
+ *
+ * <p>The window starts at one page, grows by one with each stored page, and returns to one after a timeout. A repeated request therefore
+ * adds one page to a congested link. See journal/decisions/history-fetch.md.
  */
 final class HistoryFetcher {
-    private record PeerLog(int peerId, int origin) {}
+    /** A range may take days, so the more urgent ones that had no source are requested again at this interval. */
+    private static final long MAX_ROUND_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    private static final int ARCHIVE_REQUESTS_PER_PEER = 4;
-    private static final int MAX_REMOTE_BACKOFF_SHIFT = 2;
+    private static final int MAX_WINDOW_PAGE_COUNT = 8;
 
-    /** A peer is unresponsive after this many requests for a log's first event. */
-    private static final int START_REQUESTS_PER_PEER = 8;
+    /** The round trip to another site limits the stream to this many pages in about 70 ms. */
+    static final int MAX_REMOTE_WINDOW_PAGE_COUNT = 16;
 
     private final Replica replica;
-    private final NodeContext node;
-    private final Map<PeerLog, Integer> startRequestCounts = new HashMap<>();
-    private final Map<PeerLog, IndexAndHash> firstStoredPositions = new HashMap<>();
-    private final Map<Integer, Integer> archiveRequestCountsByOrigin = new HashMap<>();
+    private final LogStartSurvey startSurvey;
+    private final SourceRotation rotation = new SourceRotation();
+    private final TransferTimeout timeout = new TransferTimeout();
 
-    /** The peers whose archives were asked for the start of a gap, and whether each has said that it lacks the events. */
-    private final Map<PeerLog, Boolean> archiveRefusals = new HashMap<>();
+    /** The last request, until it is answered or times out. */
+    private @Nullable Attempt pendingAttempt;
 
-    private long timeoutCount;
-    private int rangeCount;
-    private int unansweredRemoteCount;
-    private boolean awaitingAnswer;
-    private long requestDeadlineNanos;
+    /** The range of the last request, if the log has changed since. */
+    private @Nullable HistoryRange advancedRange;
 
-    HistoryFetcher(Replica replica, NodeContext node) {
-        this.node = node;
+    private int preferredSourceId = RaftGroup.NO_NODE;
+    private int windowPageCount = 1;
+    private long roundCount;
+    private long roundEndNanos = Long.MIN_VALUE;
+    private long nextRoundNanos = Long.MIN_VALUE;
+    private long requestDeadlineNanos = Long.MIN_VALUE;
+
+    HistoryFetcher(Replica replica, LogStartSurvey startSurvey) {
         this.replica = replica;
+        this.startSurvey = startSurvey;
     }
 
     long getDeadlineNanos() {
         return requestDeadlineNanos;
     }
 
-    /** Sends one of {@code requests}, if there is one. */
-    void sendRequest(List<HistoryRequest> requests, long nowNanos) {
-        requestDeadlineNanos = nowNanos + StateTransfers.RETRY_NANOS;
-        List<Integer> remoteIds = replica.getCrossSiteTransfers().getSourceIds();
-        List<Integer> peerIds = listSourceIds();
-        if (peerIds.isEmpty() || requests.isEmpty()) {
-            return;
-        }
-        if (awaitingAnswer) {
-            timeoutCount++;
-        }
-        awaitingAnswer = true;
-        if (requests.size() < rangeCount) {
-            // A range is complete, so the most urgent one is next.
-            timeoutCount %= peerIds.size();
-        }
-        rangeCount = requests.size();
-        int peerId = peerIds.get(Math.floorMod(timeoutCount, peerIds.size()));
-        HistoryRequest request = requests.get(Math.floorMod(timeoutCount / peerIds.size(), requests.size()));
-        if (remoteIds.contains(peerId)) {
-            // On a congested link, a repeated request would add another window of pages to the queue.
-            requestDeadlineNanos = nowNanos
-                    + (CrossSiteTransfers.RETRY_NANOS << Math.min(unansweredRemoteCount++, MAX_REMOTE_BACKOFF_SHIFT));
-        } else if (request.fromIndex() == 1) {
-            startRequestCounts.merge(new PeerLog(peerId, request.origin()), 1, Integer::sum);
-        }
-        replica.sendTransferMessage(peerId, request);
+    long getRoundCount() {
+        return roundCount;
     }
 
-    /** Turns to the next peer without waiting for the timeout. */
-    void onRefusal(int peerId, int origin) {
-        archiveRefusals.replace(new PeerLog(peerId, origin), true);
-        unansweredRemoteCount = 0;
-        requestDeadlineNanos = 0;
-    }
-
-    void onProgress() {
-        awaitingAnswer = false;
-        unansweredRemoteCount = 0;
-        requestDeadlineNanos = 0;
-    }
-
-    /**
-     * Asks a peer's archive for the start of a gap, or returns false once too many such requests have brought no events.
-     *
-     * @param requiresRefusals whether to go on while an archive that was asked has not answered, because the site has no other copy
-     */
-    boolean tryRequestFromArchive(int peerId, ArchiveRequest request, boolean requiresRefusals) {
-        archiveRefusals.putIfAbsent(new PeerLog(peerId, request.origin()), false);
-        boolean awaitsAnswer = requiresRefusals
-                && listSourceIds().stream()
-                        .anyMatch(sourceId ->
-                                !archiveRefusals.getOrDefault(new PeerLog(sourceId, request.origin()), true));
-        int peerCount = Math.max(
-                replica.getPeerIds().size(),
-                replica.getCrossSiteTransfers().getSourceIds().size());
-        int requestCount = archiveRequestCountsByOrigin.merge(request.origin(), 1, Integer::sum);
-        if (!awaitsAnswer && requestCount > ARCHIVE_REQUESTS_PER_PEER * peerCount) {
-            return false;
-        }
-        replica.sendTransferMessage(peerId, request);
-        return true;
-    }
-
-    void resetArchiveRequestCount(int origin) {
-        archiveRequestCountsByOrigin.remove(origin);
-        archiveRefusals.keySet().removeIf(peerLog -> peerLog.origin() == origin);
-    }
-
-    void onMissing(int peerId, HistoryMissing missing) {
-        firstStoredPositions.put(new PeerLog(peerId, missing.origin()), missing.firstStored());
-    }
-
-    /** Returns the peers that have not said where their log of {@code origin} starts, or none until all of them have timed out. */
-    List<Integer> listUnresponsivePeers(int origin) {
-        List<Integer> peerIds = listPeersWithoutAnswer(origin);
-        boolean haveTimedOut = peerIds.stream()
-                .allMatch(peerId ->
-                        startRequestCounts.getOrDefault(new PeerLog(peerId, origin), 0) >= START_REQUESTS_PER_PEER);
-        return haveTimedOut ? peerIds : List.of();
-    }
-
-    /**
-     * Returns the position before the oldest event of {@code origin} that any member stores, once every member has said so. An
-     * unresponsive member does not count if it is removed, or if it would itself archive the events.
-     *
-     * @param isPrefixExpired whether retention covers the events through {@code ownPosition}
-     */
-    Optional<IndexAndHash> findOldestStoredPosition(int origin, IndexAndHash ownPosition, boolean isPrefixExpired) {
-        List<Integer> ignoredPeerIds = listUnresponsivePeers(origin).stream()
-                .filter(peerId -> isPrefixExpired || NodeStateSetting.isRemoved(node, peerId))
-                .toList();
-        if (!replica.getRaftGroup().isMember() || !ignoredPeerIds.containsAll(listPeersWithoutAnswer(origin))) {
-            return Optional.empty();
-        }
-        Stream<IndexAndHash> peerPositions = replica.getPeerIds().stream()
-                .flatMap(peerId -> Stream.ofNullable(firstStoredPositions.get(new PeerLog(peerId, origin))));
-        return Stream.concat(Stream.of(ownPosition), peerPositions).min(Comparator.comparingLong(IndexAndHash::index));
-    }
-
-    private List<Integer> listSourceIds() {
+    /** Returns the members of the group and the sources at other sites. The last one to deliver a page comes first. */
+    List<Integer> listSourceIds() {
         return Stream.concat(replica.getPeerIds().stream(), replica.getCrossSiteTransfers().getSourceIds().stream())
+                .sorted(Comparator.comparing(sourceId -> sourceId != preferredSourceId))
                 .toList();
     }
 
-    private List<Integer> listPeersWithoutAnswer(int origin) {
-        return replica.getPeerIds().stream()
-                .filter(peerId -> !firstStoredPositions.containsKey(new PeerLog(peerId, origin)))
-                .toList();
+    /** Requests one of {@code ranges}, which are ordered by urgency. Call it at the {@linkplain #getDeadlineNanos deadline}. */
+    void sendRequest(List<HistoryRange> ranges, long nowNanos) {
+        if (pendingAttempt != null) {
+            rotation.recordTimeout(pendingAttempt);
+            pendingAttempt = null;
+            windowPageCount = 1;
+        }
+        HistoryRange lastRange = advancedRange;
+        advancedRange = null;
+        if (lastRange != null && (nowNanos >= roundEndNanos || ranges.stream().noneMatch(lastRange::hasSameEnd))) {
+            startRound(ranges, nowNanos);
+        }
+        List<Integer> sourceIds = listSourceIds();
+        Optional<Attempt> attempt = rotation.findNextAttempt(sourceIds, ranges);
+        if (attempt.isEmpty() && nowNanos >= nextRoundNanos) {
+            startRound(ranges, nowNanos);
+            attempt = rotation.findNextAttempt(sourceIds, ranges);
+        }
+        if (attempt.isPresent()) {
+            sendAttempt(attempt.get(), nowNanos);
+        } else {
+            timeout.stopTimer();
+            requestDeadlineNanos = nextRoundNanos;
+        }
+    }
+
+    /** Forgets the last request, when no event is missing any more. */
+    void stopFetching() {
+        onProgress();
+        timeout.stopTimer();
+    }
+
+    void onStoredPage(int sourceId, long nowNanos) {
+        timeout.recordPage(nowNanos);
+        rotation.recordPage(sourceId);
+        preferredSourceId = sourceId;
+        windowPageCount = Math.min(windowPageCount + 1, MAX_REMOTE_WINDOW_PAGE_COUNT);
+        onProgress();
+    }
+
+    /** Restarts the timer, because the answer to the last request may be queued behind this page. */
+    void onDuplicatePage(int sourceId, long nowNanos) {
+        if (pendingAttempt != null && pendingAttempt.sourceId() == sourceId) {
+            timeout.recordPage(nowNanos);
+            startTimer(sourceId, nowNanos);
+        }
+    }
+
+    /** Schedules the next request, because the missing ranges have changed. */
+    void onProgress() {
+        if (pendingAttempt != null) {
+            advancedRange = pendingAttempt.range();
+            pendingAttempt = null;
+        }
+        requestDeadlineNanos = Long.MIN_VALUE;
+    }
+
+    void onUnavailable(int sourceId, HistoryUnavailable answer) {
+        if (pendingAttempt != null && pendingAttempt.range().fromIndex() == answer.fromIndex()) {
+            onRefusal(sourceId, answer.origin());
+        }
+    }
+
+    /** Turns to the next source without waiting for the timeout, if {@code sourceId} was last asked for events of {@code origin}. */
+    void onRefusal(int sourceId, int origin) {
+        if (pendingAttempt != null
+                && pendingAttempt.sourceId() == sourceId
+                && pendingAttempt.range().origin() == origin) {
+            rotation.recordRefusal(pendingAttempt);
+            pendingAttempt = null;
+            timeout.stopTimer();
+            requestDeadlineNanos = Long.MIN_VALUE;
+        }
+    }
+
+    private void startRound(List<HistoryRange> ranges, long nowNanos) {
+        rotation.startRound(ranges);
+        roundCount++;
+        nextRoundNanos = nowNanos + StateTransfers.RETRY_NANOS;
+        roundEndNanos = nowNanos + MAX_ROUND_NANOS;
+    }
+
+    private void sendAttempt(Attempt attempt, long nowNanos) {
+        int sourceId = attempt.sourceId();
+        pendingAttempt = attempt;
+        startTimer(sourceId, nowNanos);
+        if (!isRemote(sourceId)) {
+            windowPageCount = Math.min(windowPageCount, MAX_WINDOW_PAGE_COUNT);
+            startSurvey.recordRequest(sourceId, attempt.range());
+        }
+        replica.sendTransferMessage(sourceId, new HistoryRequest(attempt.range(), windowPageCount));
+    }
+
+    private void startTimer(int sourceId, long nowNanos) {
+        requestDeadlineNanos = timeout.startTimer(
+                isRemote(sourceId) ? CrossSiteTransfers.RETRY_NANOS : StateTransfers.RETRY_NANOS, nowNanos);
+    }
+
+    private boolean isRemote(int sourceId) {
+        return replica.getCrossSiteTransfers().getSourceIds().contains(sourceId);
     }
 }

@@ -6,7 +6,7 @@ import dev.mulberry.node.replica.TransferMessage.HistoryData;
 import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
 import dev.mulberry.node.replica.TransferMessage.HistoryMissing;
 import dev.mulberry.node.replica.TransferMessage.HistoryRequest;
-import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.node.replica.TransferMessage.HistoryUnavailable;
 import dev.mulberry.storage.history.HistoryEvent;
 import dev.mulberry.storage.history.HistoryGap;
 import dev.mulberry.storage.history.HistoryPage;
@@ -25,11 +25,6 @@ import java.util.List;
  * page is read at a time, so repeated requests do not make a slow disk slower.
  */
 final class HistorySender {
-    private static final int WINDOW_PAGE_COUNT = 8;
-
-    /** The round trip to another site limits the stream to this many pages in about 70 ms. */
-    private static final int REMOTE_WINDOW_PAGE_COUNT = 16;
-
     /** The index after each unacknowledged page, oldest first. */
     private final ArrayDeque<Long> pageEndIndexes = new ArrayDeque<>();
 
@@ -38,9 +33,10 @@ final class HistorySender {
     private final ReplicaHost host;
     private final int peerId;
     private final int pageBytes;
-    private final int windowPageCount;
+    private int windowPageCount;
     private int origin;
     private long nextIndex;
+    private long toIndex;
     private boolean reading;
 
     /** Whether the stream began with an {@link ArchiveRequest}, and so includes expired events. */
@@ -55,38 +51,47 @@ final class HistorySender {
         this.history = history;
         this.peerId = peerId;
         this.pageBytes = pageBytes;
-        boolean isRemote = NodeId.getSite(peerId) != host.getNodeContext().getSite();
-        windowPageCount = isRemote ? REMOTE_WINDOW_PAGE_COUNT : WINDOW_PAGE_COUNT;
     }
 
     void onRequest(HistoryRequest request) {
-        if (request.origin() == origin && pageEndIndexes.contains(request.fromIndex())) {
-            pageEndIndexes.removeIf(endIndex -> endIndex <= request.fromIndex());
+        HistoryRange range = request.range();
+        if (range.origin() == origin && pageEndIndexes.contains(range.fromIndex())) {
+            pageEndIndexes.removeIf(endIndex -> endIndex <= range.fromIndex());
+            toIndex = range.toIndex();
         } else {
-            restartStream(request.origin(), request.fromIndex(), /* includesArchive= */ false);
+            restartStream(range, /* includesArchive= */ false);
+        }
+        windowPageCount = Math.clamp(request.windowPageCount(), 1, HistoryFetcher.MAX_REMOTE_WINDOW_PAGE_COUNT);
+        if (range.fromIndex() == 1 && (getLog().isInGap(1) || getLog().getLastIndex() == 0)) {
+            replica.sendTransferMessage(peerId, new HistoryMissing(origin, findGapEnd(1)));
         }
         readNextPage();
     }
 
     void onArchiveRequest(ArchiveRequest request) {
-        restartStream(request.origin(), request.fromIndex(), /* includesArchive= */ true);
+        restartStream(request.range(), /* includesArchive= */ true);
+        windowPageCount = 1;
         readNextPage();
     }
 
-    private void restartStream(int newOrigin, long fromIndex, boolean includesArchive) {
+    private void restartStream(HistoryRange range, boolean includesArchive) {
         pageEndIndexes.clear();
-        origin = newOrigin;
-        nextIndex = fromIndex;
+        origin = range.origin();
+        nextIndex = range.fromIndex();
+        toIndex = range.toIndex();
         servesArchive = includesArchive;
     }
 
     private void readNextPage() {
-        if (pageEndIndexes.size() >= windowPageCount) {
+        if (pageEndIndexes.size() >= windowPageCount || nextIndex > toIndex) {
             return;
         }
-        boolean isArchived = servesArchive
-                && nextIndex
-                        <= history.getFiles().getLog(origin).getStartPosition().index();
+        if (nextIndex > getLog().getLastIndex() || getLog().isInGap(nextIndex)) {
+            reportUnavailableEvent();
+            return;
+        }
+        boolean isArchived =
+                servesArchive && nextIndex <= getLog().getStartPosition().index();
         if (isArchived && !readingArchive) {
             readingArchive = true;
             host.addTransferRead(this::startArchiveRead);
@@ -99,33 +104,24 @@ final class HistorySender {
     private void startArchiveRead() {
         int readOrigin = origin;
         long readIndex = nextIndex;
-        history.getFiles()
-                .getLog(origin)
-                .readArchived(HistoryQuery.ofRange(nextIndex, Long.MAX_VALUE, pageBytes), page -> {
-                    readingArchive = false;
-                    if (readOrigin != origin || readIndex != nextIndex) {
-                        readNextPage();
-                    } else if (page.getEventCount() > 0) {
-                        sendPage(page);
-                        readNextPage();
-                    } else if (pageEndIndexes.isEmpty()) {
-                        replica.sendTransferMessage(peerId, new ArchiveMissing(origin));
-                    }
-                });
+        getLog().readArchived(HistoryQuery.ofRange(nextIndex, toIndex, pageBytes), page -> {
+            readingArchive = false;
+            if (readOrigin != origin || readIndex != nextIndex) {
+                readNextPage();
+            } else if (page.getEventCount() > 0) {
+                sendPage(page);
+                readNextPage();
+            } else if (pageEndIndexes.isEmpty()) {
+                replica.sendTransferMessage(peerId, new ArchiveMissing(origin));
+            }
+        });
     }
 
     private void startRead() {
-        OriginLog log = history.getFiles().getLog(origin);
-        if (nextIndex == 1 && log.getStartPosition().index() == 0) {
-            reportMissingPrefix(log);
-        }
-        if (nextIndex > log.getLastIndex()) {
-            reading = false;
-            return;
-        }
+        OriginLog log = getLog();
         int readOrigin = origin;
         long readIndex = nextIndex;
-        log.read(HistoryQuery.ofRange(nextIndex, log.getLastIndex(), pageBytes), page -> {
+        log.read(HistoryQuery.ofRange(nextIndex, Math.min(toIndex, log.getLastIndex()), pageBytes), page -> {
             reading = false;
             if (readOrigin != origin || readIndex != nextIndex) {
                 readNextPage();
@@ -134,23 +130,32 @@ final class HistorySender {
                 readNextPage();
             } else if (page.getStatus() == HistoryPage.Status.EXPIRED) {
                 replica.sendTransferMessage(peerId, new HistoryExpired(origin, log.getStartPosition()));
+            } else {
+                reportUnavailableEvent();
             }
         });
     }
 
-    private void reportMissingPrefix(OriginLog log) {
-        IndexAndHash firstStored = IndexAndHash.START;
-        for (HistoryGap gap : log.getGaps()) {
-            if (gap.previous().equals(firstStored)) {
-                firstStored = gap.last();
+    /** The acknowledgement of the last page in flight repeats the request, so only that one is refused. */
+    private void reportUnavailableEvent() {
+        if (pageEndIndexes.isEmpty()) {
+            replica.sendTransferMessage(peerId, new HistoryUnavailable(origin, nextIndex, findGapEnd(nextIndex)));
+        }
+    }
+
+    private OriginLog getLog() {
+        return history.getFiles().getLog(origin);
+    }
+
+    /** Returns the end of the adjacent gaps that include {@code index}, or {@link IndexAndHash#UNKNOWN} if no stored event follows. */
+    private IndexAndHash findGapEnd(long index) {
+        IndexAndHash end = IndexAndHash.UNKNOWN;
+        for (HistoryGap gap : getLog().getGaps()) {
+            if (gap.contains(index) || gap.previous().equals(end)) {
+                end = gap.last();
             }
         }
-        if (firstStored.index() == log.getLastIndex()) {
-            firstStored = IndexAndHash.UNKNOWN;
-        }
-        if (firstStored.index() > 0) {
-            replica.sendTransferMessage(peerId, new HistoryMissing(origin, firstStored));
-        }
+        return end.index() == getLog().getLastIndex() ? IndexAndHash.UNKNOWN : end;
     }
 
     private void sendPage(HistoryPage page) {

@@ -208,7 +208,7 @@ public final class Replica implements ApplyScheduler.Backlog {
     }
 
     Optional<StorageFault> describeHistoryGap() {
-        return history.describeGap();
+        return transfers.describeHistoryGap();
     }
 
     /** Restores one record at start. Beyond the host's budget, it also applies and discards the committed entries. Blocks. */
@@ -256,7 +256,7 @@ public final class Replica implements ApplyScheduler.Backlog {
     /** Persists and sends what Raft has pending, continues transfers, and schedules the committed entries. */
     long replicateEntries(long nowNanos) {
         long deadlineNanos = raftGroup.poll(nowNanos);
-        deadlineNanos = Math.min(deadlineNanos, history.poll(nowNanos));
+        history.poll();
         deadlineNanos = Math.min(deadlineNanos, transfers.poll(nowNanos));
         // A leader that has repaired its history resumes only when none of its earlier proposals is left to apply.
         if (leader || (raftServing && raftGroup.getUnappliedBytes() == 0)) {

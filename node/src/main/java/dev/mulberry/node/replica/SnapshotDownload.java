@@ -18,6 +18,7 @@ final class SnapshotDownload {
     private final long retryNanos;
     private final Consumer<SnapshotData> completionListener;
 
+    private final TransferTimeout timeout = new TransferTimeout();
     private long minIndex;
     private long snapshotId;
     private long fileOffset;
@@ -48,9 +49,16 @@ final class SnapshotDownload {
         }
         if (message instanceof SnapshotOffer(long offeredIndex)) {
             minIndex = offeredIndex;
+            timeout.stopTimer();
             requestDeadlineNanos = nowNanos + OFFER_POLL_NANOS;
-        } else if (message instanceof SnapshotData data && data.chunk().offset() == fileOffset) {
-            storeChunk(data);
+        } else if (message instanceof SnapshotData data) {
+            timeout.recordPage(nowNanos);
+            if (data.chunk().offset() == fileOffset) {
+                storeChunk(data);
+            } else if (nowNanos < requestDeadlineNanos) {
+                // The requested chunk may be queued behind this duplicate.
+                requestDeadlineNanos = timeout.startTimer(retryNanos, nowNanos);
+            }
         }
     }
 
@@ -60,7 +68,7 @@ final class SnapshotDownload {
         }
         if (nowNanos >= requestDeadlineNanos) {
             replica.sendTransferMessage(sourceId, new SnapshotRequest(minIndex, fileOffset));
-            requestDeadlineNanos = nowNanos + retryNanos;
+            requestDeadlineNanos = timeout.startTimer(retryNanos, nowNanos);
         }
         return requestDeadlineNanos;
     }

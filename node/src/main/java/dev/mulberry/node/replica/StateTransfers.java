@@ -6,9 +6,11 @@ import dev.mulberry.node.replica.TransferMessage.HistoryData;
 import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
 import dev.mulberry.node.replica.TransferMessage.HistoryMissing;
 import dev.mulberry.node.replica.TransferMessage.HistoryRequest;
+import dev.mulberry.node.replica.TransferMessage.HistoryUnavailable;
 import dev.mulberry.node.replica.TransferMessage.SnapshotData;
 import dev.mulberry.node.replica.TransferMessage.SnapshotOffer;
 import dev.mulberry.node.replica.TransferMessage.SnapshotRequest;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,7 @@ final class StateTransfers {
     private final ReplicatedStateMachine stateMachine;
     private final SnapshotFile snapshotFile;
     private final ReplicaHistory history;
+    private final HistoryRepair repair;
     private final TransferServer server;
     private final CrossSiteTransfers crossSite;
     private @Nullable SnapshotFetcher fetcher;
@@ -36,12 +39,17 @@ final class StateTransfers {
         this.stateMachine = stateMachine;
         this.snapshotFile = snapshotFile;
         this.history = history;
+        this.repair = new HistoryRepair(replica, host.getNodeContext(), history);
         this.server = new TransferServer(replica, host, snapshotFile, history);
         this.crossSite = new CrossSiteTransfers(replica, host, snapshotFile);
     }
 
     CrossSiteTransfers getCrossSiteTransfers() {
         return crossSite;
+    }
+
+    Optional<StorageFault> describeHistoryGap() {
+        return repair.describeGap();
     }
 
     boolean isFetchingSnapshot() {
@@ -57,7 +65,7 @@ final class StateTransfers {
         switch (message) {
             case SnapshotOffer _, SnapshotData _ -> crossSite.onSnapshotMessage(senderId, message, nowNanos);
             case SnapshotRequest _, HistoryRequest _, ArchiveRequest _ -> onMessage(senderId, message, nowNanos);
-            case HistoryData _, HistoryExpired _, ArchiveMissing _ -> {
+            case HistoryData _, HistoryUnavailable _, HistoryExpired _, ArchiveMissing _ -> {
                 if (crossSite.getSourceIds().contains(senderId)) {
                     onMessage(senderId, message, nowNanos);
                 }
@@ -75,10 +83,11 @@ final class StateTransfers {
             case SnapshotRequest request -> server.onSnapshotRequest(senderId, request);
             case HistoryRequest request -> server.onHistoryRequest(senderId, request);
             case ArchiveRequest request -> server.onArchiveRequest(senderId, request);
-            case ArchiveMissing missing -> history.onArchiveMissing(senderId, missing);
-            case HistoryData data -> history.onData(data);
-            case HistoryExpired expired -> history.onExpired(senderId, expired);
-            case HistoryMissing missing -> history.onMissing(senderId, missing);
+            case ArchiveMissing missing -> repair.onArchiveMissing(senderId, missing);
+            case HistoryData data -> repair.onData(senderId, data, nowNanos);
+            case HistoryUnavailable unavailable -> repair.onUnavailable(senderId, unavailable);
+            case HistoryExpired expired -> repair.onExpired(senderId, expired);
+            case HistoryMissing missing -> repair.onMissing(senderId, missing);
             case SnapshotOffer _, SnapshotData _ -> {
                 if (fetcher != null) {
                     fetcher.onMessage(senderId, message, nowNanos);
@@ -97,6 +106,16 @@ final class StateTransfers {
     }
 
     long poll(long nowNanos) {
+        return Math.min(repair.poll(nowNanos), pollSnapshotFetch(nowNanos));
+    }
+
+    void cancelFetch() {
+        if (fetcher != null) {
+            fetcher.cancel();
+        }
+    }
+
+    private long pollSnapshotFetch(long nowNanos) {
         if (fetcher == null) {
             return crossSite.poll(nowNanos);
         }
@@ -107,11 +126,5 @@ final class StateTransfers {
             history.requirePositions(stateMachine.getHistoryPositions());
         }
         return deadlineNanos;
-    }
-
-    void cancelFetch() {
-        if (fetcher != null) {
-            fetcher.cancel();
-        }
     }
 }

@@ -7,6 +7,7 @@ import dev.mulberry.node.replica.TransferMessage.HistoryData;
 import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
 import dev.mulberry.node.replica.TransferMessage.HistoryMissing;
 import dev.mulberry.node.replica.TransferMessage.HistoryRequest;
+import dev.mulberry.node.replica.TransferMessage.HistoryUnavailable;
 import dev.mulberry.node.replica.TransferMessage.SnapshotData;
 import dev.mulberry.node.replica.TransferMessage.SnapshotOffer;
 import dev.mulberry.node.replica.TransferMessage.SnapshotRequest;
@@ -22,6 +23,8 @@ import dev.mulberry.node.replica.codec.HistoryMissingDecoder;
 import dev.mulberry.node.replica.codec.HistoryMissingEncoder;
 import dev.mulberry.node.replica.codec.HistoryRequestDecoder;
 import dev.mulberry.node.replica.codec.HistoryRequestEncoder;
+import dev.mulberry.node.replica.codec.HistoryUnavailableDecoder;
+import dev.mulberry.node.replica.codec.HistoryUnavailableEncoder;
 import dev.mulberry.node.replica.codec.MessageHeaderDecoder;
 import dev.mulberry.node.replica.codec.MessageHeaderEncoder;
 import dev.mulberry.node.replica.codec.SnapshotDataDecoder;
@@ -71,17 +74,28 @@ final class TransferCodec {
                         .restrictionSequenceC(restrictions.sequenceC())
                         .putBytes(chunk.bytes(), 0, chunk.bytes().length)
                         .limit();
-            case HistoryRequest(int origin, long fromIndex) ->
+            case HistoryRequest(HistoryRange range, int windowPageCount) ->
                 new HistoryRequestEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
-                        .origin((short) origin)
-                        .fromIndex(fromIndex)
+                        .origin((short) range.origin())
+                        .fromIndex(range.fromIndex())
+                        .toIndex(range.toIndex())
+                        .windowPageCount((short) windowPageCount)
                         .limit();
-            case ArchiveRequest(int origin, long fromIndex) ->
+            case ArchiveRequest(HistoryRange range) ->
                 new ArchiveRequestEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .origin((short) range.origin())
+                        .fromIndex(range.fromIndex())
+                        .toIndex(range.toIndex())
+                        .limit();
+            case HistoryUnavailable(int origin, long fromIndex, IndexAndHash gapEnd) ->
+                new HistoryUnavailableEncoder()
                         .wrapAndApplyHeader(buffer, 0, header)
                         .origin((short) origin)
                         .fromIndex(fromIndex)
+                        .gapEndIndex(gapEnd.index())
+                        .runningHash(gapEnd.runningHash())
                         .limit();
             case ArchiveMissing(int origin) ->
                 new ArchiveMissingEncoder()
@@ -147,11 +161,20 @@ final class TransferCodec {
                 decodeSnapshot(new SnapshotDataDecoder().wrapAndApplyHeader(message, 0, header));
             case HistoryRequestDecoder.TEMPLATE_ID -> {
                 var decoder = new HistoryRequestDecoder().wrapAndApplyHeader(message, 0, header);
-                yield decoder.fromIndex() < 1 ? null : new HistoryRequest(decoder.origin(), decoder.fromIndex());
+                yield new HistoryRequest(
+                        decodeRange(decoder.origin(), decoder.fromIndex(), decoder.toIndex()),
+                        decoder.windowPageCount());
             }
             case ArchiveRequestDecoder.TEMPLATE_ID -> {
                 var decoder = new ArchiveRequestDecoder().wrapAndApplyHeader(message, 0, header);
-                yield decoder.fromIndex() < 1 ? null : new ArchiveRequest(decoder.origin(), decoder.fromIndex());
+                yield new ArchiveRequest(decodeRange(decoder.origin(), decoder.fromIndex(), decoder.toIndex()));
+            }
+            case HistoryUnavailableDecoder.TEMPLATE_ID -> {
+                var decoder = new HistoryUnavailableDecoder().wrapAndApplyHeader(message, 0, header);
+                yield new HistoryUnavailable(
+                        decoder.origin(),
+                        decoder.fromIndex(),
+                        new IndexAndHash(decoder.gapEndIndex(), decoder.runningHash()));
             }
             case ArchiveMissingDecoder.TEMPLATE_ID ->
                 new ArchiveMissing(new ArchiveMissingDecoder()
@@ -171,6 +194,13 @@ final class TransferCodec {
             }
             default -> null;
         };
+    }
+
+    private static HistoryRange decodeRange(int origin, long fromIndex, long toIndex) {
+        if (fromIndex < 1 || toIndex < fromIndex) {
+            throw new IllegalArgumentException("invalid range: fromIndex=" + fromIndex + " toIndex=" + toIndex);
+        }
+        return new HistoryRange(origin, fromIndex, toIndex);
     }
 
     private static SnapshotData decodeSnapshot(SnapshotDataDecoder decoder) {

@@ -21,10 +21,17 @@ sealed interface TransferMessage {
     record SnapshotData(SnapshotChunk chunk, long referenceVersion, RestrictionVersion restrictions)
             implements TransferMessage {}
 
-    record HistoryRequest(int origin, long fromIndex) implements TransferMessage {}
+    /** Asks for {@code range}, with at most {@code windowPageCount} unacknowledged pages. It acknowledges the pages before the range. */
+    record HistoryRequest(HistoryRange range, int windowPageCount) implements TransferMessage {}
 
-    /** Like {@link HistoryRequest}, for expired events,  to repair a gap. */
-    record ArchiveRequest(int origin, long fromIndex) implements TransferMessage {}
+    /** Like {@link HistoryRequest}, with a window of one page, for expired events of a gap. */
+    record ArchiveRequest(HistoryRange range) implements TransferMessage {}
+
+    /**
+     * Answers a {@link HistoryRequest} whose first event the sender cannot read now. Its stored events continue after {@code gapEnd},
+     * which is {@link IndexAndHash#UNKNOWN} if it has no later one.
+     */
+    record HistoryUnavailable(int origin, long fromIndex, IndexAndHash gapEnd) implements TransferMessage {}
 
     /** Answers an {@link ArchiveRequest} for events that the archive lacks. */
     record ArchiveMissing(int origin) implements TransferMessage {}

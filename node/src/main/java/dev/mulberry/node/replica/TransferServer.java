@@ -73,13 +73,13 @@ final class TransferServer {
     }
 
     void onHistoryRequest(int senderId, HistoryRequest request) {
-        if (history.hasOrigin(request.origin())) {
+        if (history.hasOrigin(request.range().origin())) {
             getHistorySender(senderId).onRequest(request);
         }
     }
 
     void onArchiveRequest(int senderId, ArchiveRequest request) {
-        if (history.hasOrigin(request.origin())) {
+        if (history.hasOrigin(request.range().origin())) {
             getHistorySender(senderId).onArchiveRequest(request);
         }
     }

@@ -8,6 +8,7 @@ import dev.mulberry.node.replica.TransferMessage.ArchiveRequest;
 import dev.mulberry.node.replica.TransferMessage.HistoryData;
 import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
 import dev.mulberry.node.replica.TransferMessage.HistoryRequest;
+import dev.mulberry.node.replica.TransferMessage.HistoryUnavailable;
 import dev.mulberry.node.replica.TransferMessage.SnapshotData;
 import dev.mulberry.node.replica.TransferMessage.SnapshotOffer;
 import dev.mulberry.node.replica.TransferMessage.SnapshotRequest;
@@ -26,8 +27,9 @@ class TransferCodecTest {
             new SnapshotRequest(7, 4096),
             new SnapshotOffer(9),
             new SnapshotData(new SnapshotChunk(3, 100, 50, new byte[] {1, 2, 3}), 8, new RestrictionVersion(4, 5, 6)),
-            new HistoryRequest(2, 11),
-            new ArchiveRequest(1, 12),
+            new HistoryRequest(new HistoryRange(2, 11, 40), 3),
+            new HistoryUnavailable(2, 11, new IndexAndHash(30, -7)),
+            new ArchiveRequest(new HistoryRange(1, 12, 12)),
             new ArchiveMissing(1),
             new HistoryData(1, List.of(createEvent(5), createEvent(6))),
             new HistoryExpired(0, new IndexAndHash(40, -2)));

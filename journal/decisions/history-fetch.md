@@ -1,0 +1,45 @@
+# Fetching history
+
+## Problem
+
+[Starting from a snapshot](snapshot-first-recovery.md) reused the fetch that repairs a damaged block for whole histories, in up to a dozen ranges that the peers may lack too.
+Two of the first 600 new seeds then missed the progress limit, as 33000168 and 33000280 had. A log of every transfer message showed four causes.
+
+| Cause | Evidence |
+|---|---|
+| Each timeout of 250 ms requested another window of eight pages. On a link slower than that, the queue grew without bound | Seeds 33000280 and 41000155: the pages that were requested in about 2 s blocked the connection, and the snapshot behind them, for 20 s after the heal |
+| A peer that lacked a range stayed silent, so each pair of a peer and a range cost a timeout | Seeds 33000168 and 41000259: a node stored nothing for about 5 s after a change of leader |
+| A follower waited for an anchor that lay just inside its leader's gap, which is filled last | The followers of a replacement were one range behind, which is up to half of the history |
+| A source read a whole window past the end of each range | Up to 16 pages per range |
+
+The snapshot download had the first fault too. With a chunk that takes twice the timeout, the duplicates double with each chunk.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A longer fixed timeout | Moves the collapse to a slower link, and lengthens every stall |
+| Slow start in the sender, at each new range | Four more round trips of 70 ms for each range |
+| **The requester names the window: one page after a timeout, and one more with each stored page** | Chosen. It carries over from range to range |
+| **A timeout that doubles during silence, and is at least twice the last page's delay** | Chosen, for snapshots too. A duplicate restarts the timer, because the answer may be queued behind it |
+| **A source refuses at once, and names the end of its gap** | Chosen. The requester splits its own gap there. A refusal reads no file |
+| Ask one source for all ranges before the next source | Would fetch an old range from a peer before the newest one from another site |
+| Followers ask each other first | Not built: they fetch in step, so each would refuse the other |
+
+A round offers the ranges in order of urgency to every source. A source that times out is left out until the next round, which asks it for another range.
+The limit of archive requests counts a peer once per round, or one that refuses quickly would use up the requests of one that is slow.
+
+## Results
+
+`HistoryFetchScenarioTest` has these cases, with pages of 1 KiB.
+
+| Case | Before | After |
+|---|---|---|
+| Pages sent but not stored after 20 s at 500 B/s, and at 2,000 B/s | 282, 548 | At most 16 |
+| A snapshot at 1,500 B/s | Not installed in 20 s | Installed |
+| Pages beyond the ranges on a healthy link | Some | 0 |
+| A replacement's nodes after the loss of its leader | A second without a page | Pages in every second |
+| Its followers, 1.5 s after the leader has the history | Gaps, also with every other change | Complete |
+
+My first guess for seed 33000280 was that the replica discarded good pages. They had not arrived: the simulated link still held its queue.
+I found the third cause only because the test of the second still failed after its fix.
