@@ -95,7 +95,7 @@ public final class AuditCommand implements Callable<Integer> {
             split = ",",
             paramLabel = "NAME",
             description =
-                    "Also audit these: limits, disconnects, fix, retention, stalls, export, instruments, placement, closes, senders.")
+                    "Also audit these: limits, disconnects, fix, retention, stalls, export, instruments, placement, closes, senders, controls, schedule.")
     private Set<Feature> features = new HashSet<>();
 
     @Option(
@@ -166,6 +166,16 @@ public final class AuditCommand implements Callable<Integer> {
             throw new CommandLine.ParameterException(
                     new CommandLine(this),
                     "--features retention, stalls and placement need a local cluster, and cannot be used with --config");
+        }
+        if (features.containsAll(Set.of(Feature.CLOSES, Feature.SCHEDULE))) {
+            throw new CommandLine.ParameterException(
+                    new CommandLine(this), "--features closes and schedule both set the phase; choose one");
+        }
+        if ((previousRelease != null || clientRelease != null)
+                && !Collections.disjoint(features, Set.of(Feature.CONTROLS, Feature.SCHEDULE))) {
+            throw new CommandLine.ParameterException(
+                    new CommandLine(this),
+                    "--features controls and schedule cannot be used with --upgrade-from or --client-from");
         }
         Path directory = Files.createTempDirectory(Files.createDirectories(parentDirectory), "seed-" + seed + "-");
         boolean passed =
@@ -312,6 +322,12 @@ public final class AuditCommand implements Callable<Integer> {
         if (features.contains(Feature.SENDERS)) {
             run.getRecorder()
                     .startSenders(duration, /* usesExpiry= */ previousRelease == null && clientRelease == null);
+        }
+        if (features.contains(Feature.CONTROLS)) {
+            run.getRecorder().startControlLoad(duration);
+        }
+        if (features.contains(Feature.SCHEDULE)) {
+            run.getRecorder().startScheduleCycle(duration);
         }
         if (features.contains(Feature.CLOSES)) {
             run.getRecorder().startCloseCycle(duration);

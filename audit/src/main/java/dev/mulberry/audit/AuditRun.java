@@ -131,6 +131,7 @@ final class AuditRun implements AutoCloseable {
                 check.get();
             }
         }
+        findings.checkDailyLimits(recorder.getIncidents().controls());
         if (retention != null) {
             List<ArchiveRead> reads = retention.readExpiredHistory(liveSites);
             reads.forEach(counts::addArchiveRead);

@@ -11,5 +11,7 @@ enum Feature {
     INSTRUMENTS,
     PLACEMENT,
     CLOSES,
-    SENDERS
+    SENDERS,
+    CONTROLS,
+    SCHEDULE
 }

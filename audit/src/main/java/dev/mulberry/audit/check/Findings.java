@@ -1,6 +1,7 @@
 package dev.mulberry.audit.check;
 
 import dev.mulberry.audit.record.ArchiveRead;
+import dev.mulberry.audit.record.Controls;
 import dev.mulberry.audit.record.ExportRecord;
 import dev.mulberry.audit.record.FixLog;
 import dev.mulberry.audit.record.HistoryEvent;
@@ -30,6 +31,7 @@ public final class Findings {
 
     private final Map<Rule, Tally> tallies = new EnumMap<>(Rule.class);
     private final CancelLatencies cancelLatencies = new CancelLatencies();
+    private final DailyLimitCheck dailyLimitCheck = new DailyLimitCheck();
 
     public Findings() {
         for (Rule rule : Rule.values()) {
@@ -53,10 +55,12 @@ public final class Findings {
         new CloseCheck(shard, closes, this).checkCloses(tracesById.values());
         Set<Integer> haltedInstrumentIds = shard.findHaltedInstrumentIds();
         new ReasonCheck(shard, haltedInstrumentIds, closes, this).checkReasons(tracesById.values());
-        Shortages shortages = new Shortages(tracesById, haltedInstrumentIds);
+        Shortages shortages = new Shortages(
+                tracesById, haltedInstrumentIds, shard.incidents().controls().restrictedAccountIds());
         IntStream.range(0, Protocol.MAX_SITE_COUNT)
                 .parallel()
                 .forEach(site -> checkSiteEvents(site, shard, shortages, times, massCancels));
+        checkControls(shard, tracesById);
         LostOrderCheck lostOrderCheck = new LostOrderCheck(shard, this, tracesById);
         for (SessionLog session : shard.sessions()) {
             new SessionCheck(shard, this, session).checkSession();
@@ -65,6 +69,11 @@ public final class Findings {
             new LimitCheck(shard, this, tracesById).checkLimits(session);
             new DisconnectCheck(shard, this, tracesById, massCancels).checkPostings(session);
         }
+    }
+
+    /** Call it after {@link #checkShard} of every shard. */
+    public void checkDailyLimits(Controls controls) {
+        dailyLimitCheck.checkTotals(controls.dailyLimits(), this);
     }
 
     /** Checks a FIX session against the final {@code history} of the shard in which it traded. */
@@ -127,6 +136,21 @@ public final class Findings {
         tally.checkCount().increment();
         if (!satisfied && tally.violationCount().incrementAndGet() <= MAX_EXAMPLES_PER_RULE) {
             tally.examples().add(evidence.get());
+        }
+    }
+
+    private void checkControls(ShardRecord shard, Map<Long, RequestTrace> tracesById) {
+        Controls controls = shard.incidents().controls();
+        if (!controls.restrictions().isEmpty()) {
+            new RestrictionCheck(shard, this).checkRequests(tracesById.values());
+        }
+        if (!controls.firmsByAccountId().isEmpty()) {
+            new RestrictionCheck(shard, this).checkFirms();
+            new RiskCheck(shard, this).checkLimits(tracesById.values());
+            new QuoteProtectionCheck(shard, this).checkHistory();
+            new OrderRecordCheck(shard, this).checkHistory(tracesById);
+            new TradeCheck(shard, this).checkTrades();
+            dailyLimitCheck.addShard(shard, tracesById);
         }
     }
 

@@ -127,8 +127,9 @@ final class PriorityCheck implements SiteReplay.Listener {
     }
 
     private void checkFill(HistoryEvent fill, Posting posting) {
-        Optional<Posting> skipped =
-                findUncancelledPosting(posting.book, fill, other -> PRIORITY.compare(other, posting) < 0);
+        boolean mayPassOver = shortages.restrictedAccountIds().contains(fill.accountId());
+        Optional<Posting> skipped = findUncancelledPosting(
+                posting.book, fill, other -> !mayPassOver && PRIORITY.compare(other, posting) < 0);
         findings.verifyRule(
                 Rule.FILL_FOLLOWS_PRIORITY,
                 skipped.isEmpty() && !posting.presumedCancelled,

@@ -82,6 +82,7 @@ final class QuotaReachCheck implements SiteReplay.Listener {
             for (Observation observation : session.observations()) {
                 if (observation instanceof Observation.Sent sent
                         && sent.site() == site
+                        && !record.incidents().controls().restrictedAccountIds().contains(session.accountId())
                         && sent.request() instanceof Order order
                         && order.minQuantity() <= 1
                         && order.timeInForce() != TimeInForce.FOK) {

@@ -24,7 +24,7 @@ import java.util.Set;
 
 /**
  * Checks the reason of each refusal, and the type and fields of each report of an order, against docs/integrating/protocol.md. The recorder's
- * requests are all valid and permitted.
+ * requests are all permitted, and valid but for the risk rules.
  */
 final class ReasonCheck {
     private final ShardRecord shard;
@@ -90,6 +90,8 @@ final class ReasonCheck {
                         || massCancelledInstrumentIds.contains(getInstrumentId(request))
                         || massCancelledInstrumentIds.contains(Protocol.ALL_INSTRUMENTS);
             case SITE_RETIRED -> wasSentToRetiredSite(trace) || undoesReductionOfRetiredHome(trace);
+            case PRICE_OUT_OF_BAND, ORDER_VALUE_LIMIT, INVALID_QUANTITY ->
+                RiskCheck.mayBreakRule(shard.incidents().controls(), request, reason);
             // These have rules of their own.
             case RATE_LIMIT, QUANTITY_LIMIT, HISTORY_LOST -> true;
             case REQUEST_EXPIRED -> shard.incidents().expiryWallNanosById().containsKey(request.requestId());
@@ -159,6 +161,7 @@ final class ReasonCheck {
                                         && (closes.isVenueHaltedAt(report)
                                                 || haltedInstrumentIds.contains(report.instrumentId())));
                     case SITE_RETIRED -> shard.wasRetired(trace.getFirstCopy().site());
+                    case DAILY_VALUE_LIMIT -> shard.incidents().controls().hasDailyLimit(report.accountId());
                     case QUANTITY_LIMIT -> RequestCheck.getMinQuantity(order) > 1;
                     default -> false;
                 };
@@ -166,7 +169,7 @@ final class ReasonCheck {
         };
     }
 
-    private static int getInstrumentId(Request request) {
+    static int getInstrumentId(Request request) {
         Instrument instrument = switch (request) {
             case Order order -> order.instrument();
             case Post post -> post.instrument();

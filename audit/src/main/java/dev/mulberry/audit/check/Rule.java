@@ -150,6 +150,43 @@ public enum Rule {
     REMAINDER_MEETS_INSTRUMENT_MINIMUM("instruments"),
     /** No request that is sent after a delisting posts, amends or fills anything. */
     DELISTING_ENDS_TRADING("instruments"),
+
+    /** No fill is between two accounts of one firm. */
+    FIRM_NEVER_TRADES_WITH_ITSELF("controls"),
+    /** Each side's report of a fill names the firm of the other side. */
+    FILL_NAMES_COUNTERPARTY_FIRM("controls"),
+    /** From the answer to a block until its unblock is sent, no site that is not pending fills between the two firms. */
+    BLOCK_STOPS_FILLS("controls"),
+    /** No order, posting or amend runs with a price outside its instrument's band. */
+    PRICE_BAND_HOLDS("controls"),
+    /** No order, posting or amend runs with a value above its instrument's maximum. */
+    MAX_ORDER_VALUE_HOLDS("controls"),
+    /** A firm's surviving fills of one day, over all shards and sites, never exceed the highest limit that was sent by then. */
+    DAILY_LIMIT_HOLDS("controls"),
+    /** After a limit is lowered below what the firm has used, no site that is not pending fills its orders. */
+    LOWER_DAILY_LIMIT_STOPS_FILLS("controls"),
+    /** Once a dealer's fills in one shard at one site reach its quote protection, no further order fills before a withdrawal. */
+    QUOTE_PROTECTION_STOPS_FILLS("controls"),
+    /** Only a dealer with quote protection has a trigger, and each of its sessions receives it. */
+    QUOTE_PROTECTION_IS_REPORTED("controls"),
+    /** The first event of an order or posting has its terms and the client's identifiers. */
+    ORDER_RECORD_MATCHES_REQUEST("controls"),
+    /** A bust event repeats the fields of its fill, and has the site and the reason of an operator's command. */
+    BUST_MATCHES_COMMAND("controls"),
+    /** A confirmed bust is in the final history, and so is an accepted one whose site is not lost. */
+    BUST_SURVIVES("controls"),
+    /** Each session of both parties is told of a bust, and again only after it has resumed from a token. */
+    BUST_IS_REPORTED("controls"),
+    /** Each row of a trade report has the terms, parties and status of a fill. Only an unconfirmed one can be lost. */
+    TRADE_REPORT_MATCHES_HISTORY("controls"),
+    /** A complete trade report has every fill up to its time once, in history order. */
+    TRADE_REPORT_IS_COMPLETE("controls"),
+
+    /** No site fills during a pre-open, by hand or by schedule. */
+    PRE_OPEN_STOPS_FILLS("schedule"),
+    /** A site that has the schedule neither fills nor accepts a posting outside its hours. */
+    SCHEDULED_CLOSE_STOPS_TRADING("schedule"),
+
     /** A series of exports holds the final history, row by row. */
     EXPORT_MATCHES_HISTORY("export"),
     /** An export with {@code --through} that succeeds holds every event up to that time, and no later one. */

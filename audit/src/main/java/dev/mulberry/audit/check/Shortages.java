@@ -9,8 +9,9 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Recognizes the expiries for lack of quantity of orders that would have taken any size, on instruments that were never halted. */
-record Shortages(Map<Long, RequestTrace> tracesById, Set<Integer> haltedInstrumentIds) {
+/** Recognizes the expiries for lack of quantity of orders that would have taken any size of any posting, on instruments that were never halted. */
+record Shortages(
+        Map<Long, RequestTrace> tracesById, Set<Integer> haltedInstrumentIds, Set<Integer> restrictedAccountIds) {
     /** The {@code reason} is SOLD_OUT or NO_LOCAL_QUOTA. */
     record Shortage(Order order, Reason reason) {
         boolean acceptsPrice(long price) {
@@ -23,6 +24,7 @@ record Shortages(Map<Long, RequestTrace> tracesById, Set<Integer> haltedInstrume
         RequestTrace trace = event.type().equals("ORDER_EXPIRED") ? tracesById.get(event.requestId()) : null;
         if (trace == null
                 || !(trace.getRequest() instanceof Order order)
+                || restrictedAccountIds.contains(event.accountId())
                 || RequestCheck.getMinQuantity(order) > 1
                 || haltedInstrumentIds.contains(order.instrument().id())) {
             return null;

@@ -8,10 +8,12 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.HistoryPage;
 import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The fields of a history event that reports are compared with. A field that the event lacks is 0.
  *
+ * @param recorded only if the event has a client order id or is a bust, which saves memory
  * @param hash covers the id, the timestamp, the type and all fields
  */
 public record HistoryEvent(
@@ -26,6 +28,7 @@ public record HistoryEvent(
         long price,
         long quantity,
         BookFields book,
+        @Nullable RecordedFields recorded,
         long hash) {
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
     private static final ObjectMapper JSON = new ObjectMapper()
@@ -33,6 +36,7 @@ public record HistoryEvent(
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
     private static final ObjectReader FIELDS_READER = JSON.readerFor(Fields.class);
     private static final ObjectReader BOOK_FIELDS_READER = JSON.readerFor(BookFields.class);
+    private static final ObjectReader RECORDED_FIELDS_READER = JSON.readerFor(RecordedFields.class);
 
     private record Fields(
             long wallNanos,
@@ -58,10 +62,15 @@ public record HistoryEvent(
                     fields.price(),
                     fields.quantity(),
                     BOOK_FIELDS_READER.readValue(event.fieldsJson()),
+                    hasRecordedFields(event) ? RECORDED_FIELDS_READER.readValue(event.fieldsJson()) : null,
                     computeHash(event));
         } catch (JsonProcessingException e) {
             throw new UncheckedIOException("fieldsJson is invalid in " + event, e);
         }
+    }
+
+    private static boolean hasRecordedFields(HistoryPage.Event event) {
+        return event.type().equals("FILL_BUSTED") || event.fieldsJson().contains("\"client_order_id\"");
     }
 
     public boolean isFill() {

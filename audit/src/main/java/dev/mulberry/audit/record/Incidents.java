@@ -19,7 +19,8 @@ public record Incidents(
         List<SiteUpgrade> siteUpgrades,
         List<String> closeIds,
         List<Integer> delistedInstrumentIds,
-        Map<Long, Long> expiryWallNanosById) {
+        Map<Long, Long> expiryWallNanosById,
+        Controls controls) {
     /** The end of one {@code incarnation} of {@code site}. */
     public record Retirement(int site, int incarnation) {}
 
@@ -44,6 +45,7 @@ public record Incidents(
                 new CopyOnWriteArrayList<>(),
                 new CopyOnWriteArrayList<>(),
                 new CopyOnWriteArrayList<>(),
-                new ConcurrentHashMap<>());
+                new ConcurrentHashMap<>(),
+                new Controls());
     }
 }

@@ -2,6 +2,7 @@ package dev.mulberry.audit.record;
 
 import dev.mulberry.client.model.Cursor;
 import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.FillBust;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.protocol.LogPosition;
@@ -31,6 +32,9 @@ public sealed interface Observation {
             return report.requestId() == 0;
         }
     }
+
+    /** The session was told of a bust. */
+    record Busted(FillBust bust) implements Observation {}
 
     /** Every shard concerned has committed the mass cancel {@code requestId}. */
     record MassCancelAccepted(long wallNanos, long requestId) implements Observation {}

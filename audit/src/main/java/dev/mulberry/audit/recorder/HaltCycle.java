@@ -5,19 +5,12 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.mulberry.audit.record.Incidents;
 import dev.mulberry.audit.record.Incidents.Halt;
 import dev.mulberry.audit.record.Observation;
-import dev.mulberry.client.Session;
 import dev.mulberry.protocol.Instrument;
 import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
-import java.util.random.RandomGenerator;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.Optional;
 
 /** An operator who repeatedly halts one instrument at one site and resumes it at another. */
-record HaltCycle(List<Session> operatorsBySite, Instrument instrument, Incidents incidents, RandomGenerator random) {
-    private static final Logger LOG = LoggerFactory.getLogger(HaltCycle.class);
+record HaltCycle(SiteCommands commands, Instrument instrument, Incidents incidents) {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final Duration STEP_INTERVAL = Duration.ofSeconds(1);
 
@@ -41,18 +34,9 @@ record HaltCycle(List<Session> operatorsBySite, Instrument instrument, Incidents
 
     /** Returns whether every node enforces {@code command}. */
     private boolean runCommand(String command) throws JsonProcessingException {
-        Session operator = operatorsBySite.get(random.nextInt(operatorsBySite.size()));
-        try {
-            // A command must be awaited, or it could run after a later one. So a site that is down gets only a query.
-            operator.runOperatorCommand("node.status")
-                    .orTimeout(STEP_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
-                    .join();
-            String result =
-                    operator.runOperatorCommand(command, instrument.symbol()).join();
-            return JSON.readTree(result).required("pending_nodes").isEmpty();
-        } catch (CompletionException e) {
-            LOG.info("The command {} failed: {}", command, e.getMessage());
-            return false;
-        }
+        Optional<String> result = commands.runAtRandomSite(
+                site -> commands.operatorsBySite().get(site).runOperatorCommand(command, instrument.symbol()));
+        return result.isPresent()
+                && JSON.readTree(result.get()).required("pending_nodes").isEmpty();
     }
 }

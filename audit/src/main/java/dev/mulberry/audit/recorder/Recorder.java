@@ -80,6 +80,7 @@ public final class Recorder implements AutoCloseable {
     private final Incidents incidents = new Incidents();
     private final HistoryReader historyReader;
     private @Nullable Future<Instrument> haltTask;
+    private @Nullable ControlRecorder controlLoad;
     private Future<?> closeTask = CompletableFuture.completedFuture(null);
     private Future<Map<Integer, List<SessionLog>>> disconnectTask = CompletableFuture.completedFuture(Map.of());
 
@@ -155,7 +156,10 @@ public final class Recorder implements AutoCloseable {
     public void startLoad(double requestsPerSecond, Duration duration) {
         double dealerRequestsPerSecond = requestsPerSecond / RequestGenerator.ORDERS_PER_DEALER_REQUEST;
         int traderSessionCount = traders.size() + routedTraders.size();
-        HaltCycle haltCycle = new HaltCycle(operatorsBySite, listInstruments(0).get(1), incidents, random.split());
+        HaltCycle haltCycle = new HaltCycle(
+                new SiteCommands(operatorsBySite, random.split()),
+                listInstruments(0).get(1),
+                incidents);
         haltTask = executor.submit(() -> {
             haltCycle.runCycles(duration);
             return haltCycle.instrument();
@@ -265,6 +269,23 @@ public final class Recorder implements AutoCloseable {
         });
     }
 
+    public void startScheduleCycle(Duration duration) {
+        ScheduleCycle cycle = new ScheduleCycle(new SiteCommands(operatorsBySite, random.split()), incidents);
+        closeTask = executor.submit(() -> {
+            cycle.runCycles(duration);
+            return cycle;
+        });
+    }
+
+    public void startControlLoad(Duration duration) {
+        controlLoad = new ControlRecorder(
+                operatorsBySite,
+                (options, generator) -> addSession(featureSessions, options, null, generator),
+                incidents.controls(),
+                random.split());
+        controlLoad.startLoad(operatorClient, cluster, executor, duration);
+    }
+
     public void startDisconnectCycle(Duration duration) {
         DisconnectCycle cycle = new DisconnectCycle(operatorClient, cluster, listInstruments(0), random.split());
         disconnectTask = executor.submit(() -> cycle.runCycles(dealerOptions, duration));
@@ -275,6 +296,9 @@ public final class Recorder implements AutoCloseable {
         Instrument haltedInstrument = Objects.requireNonNull(haltTask).get();
         disconnectTask.get();
         closeTask.get();
+        if (controlLoad != null) {
+            controlLoad.waitForCommands();
+        }
         waitUntil("sessions are idle", this::areSessionsIdle);
         for (int site : liveSites) {
             new Administration(getOperatorSession(site))
@@ -284,9 +308,15 @@ public final class Recorder implements AutoCloseable {
         for (Instrument instrument : listInstruments(liveSites.getFirst())) {
             traders.get(random.nextInt(traders.size())).sweepInstrument(instrument);
         }
+        if (controlLoad != null) {
+            controlLoad.sweepInstruments(liveSites.getFirst());
+        }
         waitUntil("digests are equal", () -> areSessionsIdle() && areDigestsEqual(liveSites));
         closeAndReopenVenue(new Administration(getOperatorSession(liveSites.getLast())));
         waitUntil("the close is reported", () -> areSessionsIdle() && areDigestsEqual(liveSites));
+        if (controlLoad != null) {
+            controlLoad.readFinalTrades(liveSites);
+        }
         tradingClients.forEach(MulberryClient::close);
     }
 

@@ -18,6 +18,7 @@ import dev.mulberry.client.Session;
 import dev.mulberry.client.model.Amend;
 import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.FillBust;
 import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.MulberryException;
@@ -190,6 +191,11 @@ final class RecordingSession implements SessionListener {
     @Override
     public void onRepeatedAnswer(Report report) {
         recordReport(report, /* repeated= */ true);
+    }
+
+    @Override
+    public void onFillBusted(FillBust bust) {
+        addObservation(bust.eventId().shard(), new Observation.Busted(bust));
     }
 
     @Override

@@ -7,6 +7,7 @@ import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.protocol.ClientReference;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Protocol;
@@ -46,6 +47,7 @@ final class RequestGenerator {
     private final List<Target> targets = new ArrayList<>();
 
     private boolean hasFrequentMassCancels;
+    private boolean hasClientReferences;
 
     private record Target(long requestId, Instrument instrument, long quantity) {}
 
@@ -74,9 +76,30 @@ final class RequestGenerator {
         hasFrequentMassCancels = true;
     }
 
+    synchronized void enableClientReferences() {
+        hasClientReferences = true;
+    }
+
     /** Takes the id under the lock, so that the id of a cancel is above that of its target. */
     synchronized Request drawRequest(LongSupplier requestIds) {
-        long requestId = requestIds.getAsLong();
+        Request request = drawRequest(requestIds.getAsLong());
+        return hasClientReferences ? addClientReference(request) : request;
+    }
+
+    /** The texts have varying lengths, and characters that JSON must escape or that take several bytes. */
+    private Request addClientReference(Request request) {
+        ClientReference reference = new ClientReference(
+                "\"" + request.requestId() + "\"",
+                "\u00e9".repeat(random.nextInt(1, 128)),
+                "1:D:a\\;" + random.nextInt());
+        return switch (request) {
+            case Order order -> order.withClientReference(reference);
+            case Post post -> post.withClientReference(reference);
+            default -> request;
+        };
+    }
+
+    private Request drawRequest(long requestId) {
         int permille = targets.isEmpty() ? 0 : random.nextInt(1000);
         if (role == AccountRole.TRADER) {
             return permille < 970 ? drawOrder(requestId) : drawCancel(requestId);

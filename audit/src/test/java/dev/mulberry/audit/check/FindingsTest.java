@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.audit.record.ArchiveRead;
 import dev.mulberry.audit.record.CommandResult;
+import dev.mulberry.audit.record.Controls.Bust;
+import dev.mulberry.audit.record.Controls.Restriction.Cause;
 import dev.mulberry.audit.record.ExportRecord;
 import dev.mulberry.audit.record.HistoryEvent;
 import dev.mulberry.audit.record.Incidents.Halt;
@@ -28,6 +30,7 @@ import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.TimeInForce;
+import dev.mulberry.protocol.TradeStatus;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -188,6 +191,34 @@ class FindingsTest extends CheckFixture {
             case FILL_MEETS_INSTRUMENT_MINIMUM -> () -> fillUnderMinimumOf50(/* orderQuantity= */ 40);
             case REMAINDER_MEETS_INSTRUMENT_MINIMUM -> () -> fillUnderMinimumOf50(/* orderQuantity= */ 60);
             case DELISTING_ENDS_TRADING -> () -> builder.firstDelistedRequestId = 2;
+            case FIRM_NEVER_TRADES_WITH_ITSELF -> () -> addControls().setFirms("Bank", "Bank");
+            case FILL_NAMES_COUNTERPARTY_FIRM -> () -> addControls().setFirms("Fund", "Fund");
+            case BLOCK_STOPS_FILLS -> () -> addControls().addRestriction(Cause.BLOCK, SITE_B, 0);
+            case LOWER_DAILY_LIMIT_STOPS_FILLS -> () -> addControls().addRestriction(Cause.EXHAUSTED_LIMIT, SITE_B, 0);
+            case PRE_OPEN_STOPS_FILLS -> () -> addControls().addRestriction(Cause.PRE_OPEN, SITE_B, 0);
+            case SCHEDULED_CLOSE_STOPS_TRADING -> () -> addControls().addRestriction(Cause.CLOSED, SITE_B, 0);
+            case PRICE_BAND_HOLDS -> () -> addControls().setRiskLimits(RecordBuilder.PRICE + 1, 1);
+            case MAX_ORDER_VALUE_HOLDS -> () -> addControls().addFillOfValue(SITE_B, 101);
+            case DAILY_LIMIT_HOLDS -> () -> addControls().addDailyLimit(0);
+            case QUOTE_PROTECTION_STOPS_FILLS ->
+                () -> {
+                    ControlRecordBuilder controls = addControls();
+                    controls.protectDealer(2);
+                    controls.addFillOfValue(SITE_B, 2);
+                    controls.addFillOfValue(SITE_B, 1);
+                };
+            case QUOTE_PROTECTION_IS_REPORTED ->
+                () -> {
+                    ControlRecordBuilder controls = addControls();
+                    controls.protectDealer(2);
+                    controls.addTrigger(/* isReported= */ false);
+                };
+            case ORDER_RECORD_MATCHES_REQUEST -> () -> addControls().addRecordedPosting("A-2");
+            case BUST_MATCHES_COMMAND -> () -> addControls().addBust("Another reason", 1);
+            case BUST_SURVIVES -> () -> addControls().addBustCommand(Bust.Stage.ACCEPTED);
+            case BUST_IS_REPORTED -> () -> addControls().addBust("Wrong price", 0);
+            case TRADE_REPORT_MATCHES_HISTORY -> () -> addControls().addTradeRead(List.of(TradeStatus.BUSTED));
+            case TRADE_REPORT_IS_COMPLETE -> () -> addControls().addTradeRead(List.of());
             case EXPORT_IS_COMPLETE ->
                 () -> builder.export = new ExportRecord(
                         Map.of(0, List.of(new ExportRecord.Row("a0-0-1", 5, "FILL", 1, 1, 1, 1))),
@@ -204,6 +235,10 @@ class FindingsTest extends CheckFixture {
             case OLD_HISTORY_IS_ARCHIVED -> builder.archiveReads::clear;
             case ARCHIVING_LEAVES_NO_GAP -> () -> addArchiveRead(ArchiveRead.Kind.HISTORY_FROM_CURSOR, 1, 3);
         };
+    }
+
+    private ControlRecordBuilder addControls() {
+        return new ControlRecordBuilder(builder, fill);
     }
 
     private void increaseSoldOutPosting() {

@@ -31,6 +31,7 @@ final class FixRecordBuilder {
             Prices.parse("100"),
             4,
             RecordBuilder.createBookFields(0, 0),
+            null,
             0)));
     final List<String> answers = new ArrayList<>(List.of(
             "35=8|150=F|11=1|37=1|38=10|14=4|151=6|17=x|527=a0-0-7|31=100|32=4|448=2",

@@ -33,6 +33,7 @@ class HistoryCheckTest extends CheckFixture {
                 eventPrice,
                 eventQuantity,
                 event.book(),
+                event.recorded(),
                 event.hash()));
 
         assertThat(builder.findViolatedRules().contains(Rule.REPORT_SURVIVES)).isEqualTo(violatesRule);

@@ -80,6 +80,7 @@ final class RecordBuilder {
     List<Rule> findViolatedRules() {
         Findings findings = new Findings();
         findings.checkShard(new ShardRecord(sessions, history, historyReads, cutOffs, incidents));
+        findings.checkDailyLimits(incidents.controls());
         fix.checkRecord(findings);
         findings.checkArchiveReads(archiveReads);
         findings.checkExportedRows(
@@ -139,6 +140,7 @@ final class RecordBuilder {
                 price,
                 0,
                 createBookFields(targetRequestId, 0),
+                null,
                 history.size()));
     }
 
@@ -158,6 +160,7 @@ final class RecordBuilder {
                 0,
                 0,
                 fields,
+                null,
                 history.size()));
     }
 
@@ -173,7 +176,7 @@ final class RecordBuilder {
     void addVenueEvent(int site, String type, long id) {
         BookFields fields = createBookFields(Map.of("instrumentId", Protocol.ALL_INSTRUMENTS, "epoch", id));
         history.add(new HistoryEvent(
-                allocateEventId(site), ++nowNanos, nowNanos, type, -1, id, 0, 0, 0, 0, fields, history.size()));
+                allocateEventId(site), ++nowNanos, nowNanos, type, -1, id, 0, 0, 0, 0, fields, null, history.size()));
     }
 
     void addCancelEvent(int site, long requestId, Post target) {
@@ -198,6 +201,7 @@ final class RecordBuilder {
                 0,
                 0,
                 fields,
+                null,
                 history.size()));
     }
 
@@ -220,7 +224,7 @@ final class RecordBuilder {
         BookFields fields = createBookFields(Map.of(
                 "indexA", lastPositions[0], "indexB", lastPositions[1], "indexC", lastPositions[2], "items", items));
         history.add(new HistoryEvent(
-                allocateEventId(site), ++nowNanos, nowNanos, type, 0, 0, 0, 0, 0, 0, fields, history.size()));
+                allocateEventId(site), ++nowNanos, nowNanos, type, 0, 0, 0, 0, 0, 0, fields, null, history.size()));
     }
 
     Order sendOrder(int site, long quantity) {
@@ -346,7 +350,7 @@ final class RecordBuilder {
         return request;
     }
 
-    private EventId allocateEventId(int site) {
+    EventId allocateEventId(int site) {
         return new EventId(0, site, ++lastPositions[site]);
     }
 
@@ -367,6 +371,7 @@ final class RecordBuilder {
                 report.price(),
                 report.quantity(),
                 createBookFields(report.targetRequestId(), report.type() == ReportType.POSTED ? shareOfSiteA : 0),
+                null,
                 history.size()));
     }
 
