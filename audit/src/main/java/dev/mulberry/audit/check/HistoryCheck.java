@@ -14,6 +14,7 @@ import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,6 +33,10 @@ final class HistoryCheck {
     private final Findings findings;
     private final Map<EventId, HistoryEvent> eventsById;
     private final Map<Integer, Long> fillCountsByAccount = new HashMap<>();
+    private final Set<Long> forwardedAmendIds = new HashSet<>();
+
+    /** The position of each origin's first REJECTED event with terms, from which on it has rules version 6. */
+    private final Map<Integer, Long> firstTermsPositionsByOrigin = new HashMap<>();
 
     HistoryCheck(ShardRecord shard, Findings findings) {
         this.shard = shard;
@@ -42,6 +47,11 @@ final class HistoryCheck {
             if (event.isFill()) {
                 fillCountsByAccount.merge(event.accountId(), 1L, Long::sum);
                 fillCountsByAccount.merge(event.postingAccountId(), 1L, Long::sum);
+            } else if (event.type().equals("AMEND_REQUESTED")) {
+                forwardedAmendIds.add(event.requestId());
+            } else if (event.type().equals("REJECTED") && !hasTerms(event, 0, 0)) {
+                firstTermsPositionsByOrigin.putIfAbsent(
+                        event.eventId().origin(), event.eventId().position());
             }
         }
     }
@@ -141,20 +151,28 @@ final class HistoryCheck {
                 && report.counterpartyRequestId() == (maker ? event.requestId() : event.postingRequestId());
     }
 
-    /** A REJECTED report has no price or quantity. Its event has either none, or those of the posting or amend that was sent. */
-    private static boolean matchesTerms(Report report, HistoryEvent event, Map<Long, RequestTrace> tracesById) {
+    /** A REJECTED report has no price or quantity. Its event has those of the posting or amend that it first answers. */
+    private boolean matchesTerms(Report report, HistoryEvent event, Map<Long, RequestTrace> tracesById) {
         if (!event.type().equals("REJECTED")) {
             return hasTerms(event, report.price(), report.quantity());
         }
-        return report.price() == 0
-                && report.quantity() == 0
-                && (hasTerms(event, 0, 0)
-                        || switch (RequestTrace.getTrace(tracesById, event.requestId())
-                                .getRequest()) {
-                            case Post post -> hasTerms(event, post.price(), post.quantity());
-                            case Amend amend -> hasTerms(event, amend.price(), amend.quantity());
-                            default -> false;
-                        });
+        if (report.price() != 0 || report.quantity() != 0) {
+            return false;
+        }
+        boolean isValidWithoutTerms = hasTerms(event, 0, 0) && mayLackTerms(event);
+        return switch (RequestTrace.getTrace(tracesById, event.requestId()).getRequest()) {
+            case Post post -> isValidWithoutTerms || hasTerms(event, post.price(), post.quantity());
+            case Amend amend -> isValidWithoutTerms || hasTerms(event, amend.price(), amend.quantity());
+            default -> hasTerms(event, 0, 0);
+        };
+    }
+
+    /** A forwarded amend has its terms in an earlier event, and rules version 5 records none. */
+    private boolean mayLackTerms(HistoryEvent rejected) {
+        EventId id = rejected.eventId();
+        return forwardedAmendIds.contains(rejected.requestId())
+                || (!shard.incidents().siteUpgrades().isEmpty()
+                        && id.position() < firstTermsPositionsByOrigin.getOrDefault(id.origin(), Long.MAX_VALUE));
     }
 
     private static boolean hasTerms(HistoryEvent event, long price, long quantity) {

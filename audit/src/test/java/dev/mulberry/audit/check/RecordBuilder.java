@@ -34,6 +34,7 @@ import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.Side;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -74,6 +75,7 @@ final class RecordBuilder {
     ExportRecord export = new ExportRecord(Map.of(), List.of(SUCCESS), List.of(), List.of());
     PlacementStep placementStep = new PlacementStep(PlacementStep.Kind.DRAIN, SUCCESS, 0);
 
+    private final Map<Long, Request> requestsById = new HashMap<>();
     private final long[] lastPositions = new long[Protocol.MAX_SITE_COUNT];
     long lastRequestId;
 
@@ -347,6 +349,7 @@ final class RecordBuilder {
 
     <T extends Request> T sendRequest(SessionLog session, int site, T request) {
         session.observations().add(new Sent(++nowNanos, site, request));
+        requestsById.put(request.requestId(), request);
         return request;
     }
 
@@ -358,7 +361,16 @@ final class RecordBuilder {
         addEvent(report, report.type().name());
     }
 
+    /** A REJECTED event gets the terms of the posting or amend that was sent. */
     void addEvent(Report report, String type) {
+        switch (type.equals("REJECTED") ? requestsById.get(report.requestId()) : null) {
+            case Post post -> addEvent(report, type, post.price(), post.quantity());
+            case Amend amend -> addEvent(report, type, amend.price(), amend.quantity());
+            case null, default -> addEvent(report, type, report.price(), report.quantity());
+        }
+    }
+
+    private void addEvent(Report report, String type, long price, long quantity) {
         history.add(new HistoryEvent(
                 report.eventId(),
                 report.timestamp(),
@@ -368,8 +380,8 @@ final class RecordBuilder {
                 report.requestId(),
                 report.counterpartyAccountId(),
                 report.counterpartyRequestId(),
-                report.price(),
-                report.quantity(),
+                price,
+                quantity,
                 createBookFields(report.targetRequestId(), report.type() == ReportType.POSTED ? shareOfSiteA : 0),
                 null,
                 history.size()));
