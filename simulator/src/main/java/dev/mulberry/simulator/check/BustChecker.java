@@ -13,6 +13,7 @@ import dev.mulberry.engine.event.Trailer;
 import dev.mulberry.node.reference.Account;
 import dev.mulberry.protocol.TradeStatus;
 import dev.mulberry.simulator.runtime.Violation;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks the busts of one operator, and what readers and parties learn of them. {@link EscrowChecker} shows that none returns quantity. */
 public final class BustChecker {
+    private static final Comparator<CommittedEvent> HISTORY_ORDER = Comparator.comparingLong(
+                    (CommittedEvent committed) -> committed.event().getTimestamp())
+            .thenComparingInt(committed -> committed.id().origin());
+
     private record Request(EventId fillId, String reason) {}
 
     private record SiteFill(int site, EventId fillId) {}
@@ -35,7 +40,7 @@ public final class BustChecker {
     /** For each accepted bust, whether the incarnation of the site that accepted it has been lost. */
     private final Map<SiteFill, IntPredicate> lossTestsByAcceptance = new HashMap<>();
 
-    private final Set<EventId> followedFillIds = new HashSet<>();
+    private final Map<EventId, CommittedEvent> followedBustsByFillId = new HashMap<>();
     private final CommittedLogs logs;
     private final Account reader;
     private final int siteCount;
@@ -78,14 +83,14 @@ public final class BustChecker {
     }
 
     public void recordFollowedBust(Trade trade) {
-        requireBust(logs, trade.bustId(), trade.fillId());
-        require(followedFillIds.add(trade.fillId()), "the follower got a second bust of %s", trade);
+        CommittedEvent bust = requireBust(logs, trade.bustId(), trade.fillId());
+        require(followedBustsByFillId.put(trade.fillId(), bust) == null, "the follower got a second bust of %s", trade);
     }
 
     /** Describes a bust that the follower has yet to get, if there is one. Only an operator's run has busts. */
     public Optional<String> findUnfollowedBust() {
         return streamBusts()
-                .filter(bust -> logs.mustSurvive(bust) && !followedFillIds.contains(getFillId(bust)))
+                .filter(bust -> logs.mustSurvive(bust) && !followedBustsByFillId.containsKey(getFillId(bust)))
                 .findFirst()
                 .map(bust -> "the follower lacks " + bust);
     }
@@ -114,6 +119,13 @@ public final class BustChecker {
                                             event.get(field) == fill.event().get(field)),
                     "%s differs from its fill",
                     bust);
+            CommittedEvent followed = followedBustsByFillId.get(getFillId(bust));
+            require(
+                    followed == null
+                            || (logs.mustSurvive(followed)
+                                    && (!logs.mustSurvive(bust) || HISTORY_ORDER.compare(followed, bust) <= 0)),
+                    "the follower got %s, which is not the first surviving bust of its fill",
+                    followed);
         });
     }
 
@@ -155,7 +167,7 @@ public final class BustChecker {
         return logs.getEvents().stream().filter(committed -> committed.event().getType() == EventType.FILL_BUSTED);
     }
 
-    private static CommittedEvent requireBust(CommittedLogs logs, @Nullable EventId bustId, EventId fillId) {
+    static CommittedEvent requireBust(CommittedLogs logs, @Nullable EventId bustId, EventId fillId) {
         CommittedEvent bust = bustId == null ? null : logs.findEvent(bustId);
         if (bust == null
                 || bust.event().getType() != EventType.FILL_BUSTED

@@ -44,8 +44,8 @@ public final class Checkers {
     private final CommittedLogs logs = new CommittedLogs();
     private final EscrowChecker escrowChecker = new EscrowChecker(logs);
     private final DeadlineChecker deadlineChecker = new DeadlineChecker();
-    private final CounterpartyChecker counterpartyChecker = new CounterpartyChecker(
-            site -> logs.isLost(site, 0), this::getWallNanos, deadlineChecker::getTrueStampNanos);
+    private final CounterpartyChecker counterpartyChecker =
+            new CounterpartyChecker(logs, this::getWallNanos, deadlineChecker::getTrueStampNanos);
     private final MatchingChecker matchingChecker = new MatchingChecker(counterpartyChecker);
     private final TimestampChecker timestampChecker = new TimestampChecker();
     private final RequestChecker requestChecker = new RequestChecker(logs);

@@ -34,30 +34,50 @@ public final class CounterpartyChecker {
     /** Names one permission. {@code byDealer} tells the dealer's own from the operators'. */
     public record Pair(String dealerFirm, String clientFirm, boolean byDealer) {}
 
+    /** The events that give a posting its price. */
+    private static final Set<EventType> POSTING_PRICE_TYPES =
+            Set.of(EventType.POSTED, EventType.REPRICED, EventType.AMENDED);
+
     private record Level(int instrumentId, long price) {}
 
     /** One block or unblock. Its times count the sends and answers of all attempts. */
-    private static final class Attempt {
-        final int site;
+    private final class Attempt {
         final boolean blocks;
         final long sendTime;
+
+        /** Tells whether the incarnation that a site had at {@link #sendTime} has been lost. */
+        final IntPredicate isLostSinceSend = logs.createLossTest();
+
+        IntPredicate isLostSinceAnswer = _ -> false;
         long answerTime = Long.MAX_VALUE;
         List<String> pendingSites = List.of();
 
-        Attempt(int site, boolean blocks, long sendTime) {
-            this.site = site;
+        /** For an answered unblock, the blocks that its site certainly had when it was sent. */
+        List<Attempt> removedBlocks = List.of();
+
+        Attempt(boolean blocks, long sendTime) {
             this.blocks = blocks;
             this.sendTime = sendTime;
         }
 
-        boolean isInForce(int enforcingSite, long time) {
-            return answerTime <= time && !pendingSites.contains(NodeId.formatSiteName(enforcingSite));
+        /** A replacement must have what both survivors had acknowledged before it started. */
+        boolean isInForce(int site, long atTime) {
+            return answerTime <= atTime
+                    && (isAcknowledgedBy(site)
+                            || (isLostSinceAnswer.test(site)
+                                    && !logs.createLossTest().test(site)
+                                    && IntStream.range(0, Protocol.MAX_SITE_COUNT)
+                                            .allMatch(peer -> peer == site || isAcknowledgedBy(peer))));
+        }
+
+        private boolean isAcknowledgedBy(int site) {
+            return !isLostSinceSend.test(site) && !pendingSites.contains(NodeId.formatSiteName(site));
         }
     }
 
     private final Map<Pair, List<Attempt>> attemptsByPair = new HashMap<>();
     private final Map<Level, Set<Integer>> dealerIdsByLevel = new HashMap<>();
-    private final IntPredicate wasLost;
+    private final CommittedLogs logs;
     private final LongSupplier trueClock;
     private final ToLongFunction<CommittedEvent> trueStampReader;
 
@@ -68,14 +88,11 @@ public final class CounterpartyChecker {
     private boolean areFirmsInForce;
     private long time;
 
-    /**
-     * @param wasLost tells whether a site was ever lost, so that it may lack a change that it had acknowledged
-     * @param trueStampReader returns the time of {@code trueClock} at which a leader stamped an event
-     */
-    CounterpartyChecker(IntPredicate wasLost, LongSupplier trueClock, ToLongFunction<CommittedEvent> trueStampReader) {
+    /** @param trueStampReader returns the time of {@code trueClock} at which a leader stamped an event */
+    CounterpartyChecker(CommittedLogs logs, LongSupplier trueClock, ToLongFunction<CommittedEvent> trueStampReader) {
         this.trueStampReader = trueStampReader;
         this.trueClock = trueClock;
-        this.wasLost = wasLost;
+        this.logs = logs;
     }
 
     /** Records firms that are about to be defined. */
@@ -92,12 +109,19 @@ public final class CounterpartyChecker {
 
     /** Records a command that is sent to {@code site}, and returns the consumer of the pending sites of its success. */
     public Consumer<List<String>> beginAttempt(int site, Pair pair, boolean blocks) {
-        Attempt attempt = new Attempt(site, blocks, ++time);
+        Attempt attempt = new Attempt(blocks, ++time);
+        List<Attempt> knownBlocks = streamAttempts(pair, /* blocks= */ true)
+                .filter(block -> block.isInForce(site, time))
+                .toList();
         attemptsByPair.computeIfAbsent(pair, _ -> new ArrayList<>()).add(attempt);
         return pendingSites -> {
             attempt.answerTime = ++time;
             answerTimes.put(trueClock.getAsLong(), time);
             attempt.pendingSites = pendingSites;
+            attempt.isLostSinceAnswer = logs.createLossTest();
+            if (!blocks && !attempt.isLostSinceSend.test(site)) {
+                attempt.removedBlocks = knownBlocks;
+            }
         };
     }
 
@@ -132,7 +156,7 @@ public final class CounterpartyChecker {
                             committed.id().origin(), event.getPostingAccountId(), event.getAccountId(), sinceTime),
                     "blocked counterparties trade: %s",
                     committed);
-        } else if (event.getType().hasField(EventField.PRICE)) {
+        } else if (POSTING_PRICE_TYPES.contains(event.getType())) {
             dealerIdsByLevel
                     .computeIfAbsent(
                             new Level(event.getInstrumentId(), event.get(EventField.PRICE)), _ -> new HashSet<>())
@@ -161,12 +185,9 @@ public final class CounterpartyChecker {
     }
 
     private boolean mayBeBlocked(int site, Pair pair) {
-        boolean isAnySiteLost = IntStream.range(0, Protocol.MAX_SITE_COUNT).anyMatch(wasLost);
         return streamAttempts(pair, /* blocks= */ true)
-                .anyMatch(block -> isAnySiteLost
-                        || streamAttempts(pair, /* blocks= */ false)
-                                .noneMatch(unblock -> block.isInForce(unblock.site, unblock.sendTime)
-                                        && unblock.isInForce(site, time)));
+                .anyMatch(block -> streamAttempts(pair, /* blocks= */ false)
+                        .noneMatch(unblock -> unblock.removedBlocks.contains(block) && unblock.isInForce(site, time)));
     }
 
     private boolean isCertainlyBlocked(int site, int dealerId, int traderId, long sinceTime) {
@@ -187,11 +208,10 @@ public final class CounterpartyChecker {
 
     /** An unblock that was answered before a block was sent cannot remove it. */
     private boolean isCertainlyBlocked(int site, Pair pair, long sinceTime) {
-        return !wasLost.test(site)
-                && streamAttempts(pair, /* blocks= */ true)
-                        .anyMatch(block -> block.isInForce(site, sinceTime)
-                                && streamAttempts(pair, /* blocks= */ false)
-                                        .allMatch(unblock -> unblock.answerTime < block.sendTime));
+        return streamAttempts(pair, /* blocks= */ true)
+                .anyMatch(block -> block.isInForce(site, sinceTime)
+                        && streamAttempts(pair, /* blocks= */ false)
+                                .allMatch(unblock -> unblock.answerTime < block.sendTime));
     }
 
     private Stream<Attempt> streamAttempts(Pair pair, boolean blocks) {

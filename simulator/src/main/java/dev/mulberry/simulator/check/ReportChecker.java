@@ -14,6 +14,8 @@ import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.reference.Account;
 import dev.mulberry.protocol.AccountRoles;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.PriceType;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.RequestKind;
 import dev.mulberry.protocol.Side;
@@ -51,17 +53,26 @@ public final class ReportChecker {
     /** The checks that need the final logs. */
     private final List<Runnable> finalChecks = new ArrayList<>();
 
+    private final Map<Integer, PriceType> priceTypesByInstrumentId = new HashMap<>();
     private final CommittedLogs logs;
     private final Account reader;
     private final List<Account> accounts;
+    private final List<Instrument> instruments;
     private final int siteCount;
 
-    /** Takes all accounts, indexed by id. */
-    public ReportChecker(CommittedLogs logs, Account reader, List<Account> accounts, int siteCount) {
+    /** Takes all accounts and all instruments, indexed by id. */
+    public ReportChecker(
+            CommittedLogs logs, Account reader, List<Account> accounts, List<Instrument> instruments, int siteCount) {
         this.logs = logs;
         this.reader = reader;
         this.accounts = accounts;
+        this.instruments = instruments;
         this.siteCount = siteCount;
+    }
+
+    /** Records a price type that every site has before the instrument's first fill. The default is {@code UNIT}. */
+    public void recordPriceType(Instrument instrument, PriceType priceType) {
+        priceTypesByInstrumentId.put(instrument.id(), priceType);
     }
 
     public void recordReport(Report report) {
@@ -136,13 +147,14 @@ public final class ReportChecker {
     public void checkTrades(TradeSelection selection, List<Trade> trades, long completeThroughTimestamp) {
         for (int index = 0; index < trades.size(); index++) {
             Trade trade = trades.get(index);
-            checkTrade(selection, trade);
+            checkTrade(selection, trade, /* isBustRow= */ false);
             require(
                     index == 0 || TIME_ORDER.compare(trades.get(index - 1), trade) < 0,
                     "%s is repeated or out of order",
                     trade);
             require(
-                    completeThroughTimestamp == 0 || trade.status() != TradeStatus.ACCEPTED,
+                    completeThroughTimestamp == 0
+                            || (trade.status() != TradeStatus.ACCEPTED && isConfirmed(trade.fillId())),
                     "a complete read has the unconfirmed %s",
                     trade);
         }
@@ -155,9 +167,18 @@ public final class ReportChecker {
                         fill)));
     }
 
+    /** Records a follower's row. A bust is a further row of its trade, with the bust's timestamp. */
     public void recordFollowedTrade(Trade trade) {
-        checkTrade(TradeSelection.ALL, trade);
-        followedTrades.add(trade);
+        boolean isBustRow = trade.status() == TradeStatus.BUSTED;
+        checkTrade(TradeSelection.ALL, trade, isBustRow);
+        if (isBustRow) {
+            require(
+                    followedTrades.stream().anyMatch(earlier -> earlier.fillId().equals(trade.fillId())),
+                    "the followed bust %s precedes its trade",
+                    trade);
+        } else {
+            followedTrades.add(trade);
+        }
     }
 
     /** Checks the followed trades so far, and describes one that has yet to arrive, if there is one. */
@@ -203,12 +224,14 @@ public final class ReportChecker {
         }
     }
 
-    private void checkTrade(TradeSelection selection, Trade trade) {
+    private void checkTrade(TradeSelection selection, Trade trade, boolean isBustRow) {
         CommittedEvent fill = logs.findEvent(trade.fillId());
         if (fill == null || !isSelectedFill(selection, fill.event())) {
             throw new Violation(reader.name() + " must not see " + trade + " with " + selection);
         }
         Event event = fill.event();
+        CommittedEvent bust =
+                trade.status() == TradeStatus.BUSTED ? BustChecker.requireBust(logs, trade.bustId(), fill.id()) : null;
         List<RequestKey> sides = List.of(
                 new RequestKey(event.getAccountId(), event.getRequestId()),
                 new RequestKey(event.getPostingAccountId(), event.get(EventField.POSTING_REQUEST_ID)));
@@ -216,9 +239,9 @@ public final class ReportChecker {
         RequestKey seller = event.getSide() == Side.BUY ? sides.getLast() : sides.getFirst();
         Trade expected = new Trade(
                 fill.id(),
-                event.getTimestamp(),
+                (bust != null && isBustRow ? bust : fill).event().getTimestamp(),
                 trade.status(),
-                trade.instrument(),
+                instruments.get(event.getInstrumentId()),
                 event.getSide(),
                 event.get(EventField.PRICE),
                 event.get(EventField.QUANTITY),
@@ -226,17 +249,14 @@ public final class ReportChecker {
                 buyer.requestId(),
                 describeParty(seller.accountId()),
                 seller.requestId(),
-                trade.priceType(),
-                trade.bustId());
-        require(
-                trade.equals(expected) && trade.instrument().id() == event.getInstrumentId(),
-                "%s differs from %s",
-                trade,
-                fill);
-        require(
-                trade.status() != TradeStatus.CONFIRMED || siteCount == 1 || logs.isImported(fill.id()),
-                "no second site has %s",
-                trade);
+                priceTypesByInstrumentId.getOrDefault(event.getInstrumentId(), PriceType.UNIT),
+                bust == null ? null : bust.id());
+        require(trade.equals(expected), "%s differs from %s, expected %s", trade, fill, expected);
+        require(trade.status() != TradeStatus.CONFIRMED || isConfirmed(fill.id()), "no second site has %s", trade);
+    }
+
+    private boolean isConfirmed(EventId fillId) {
+        return siteCount == 1 || logs.isImported(fillId);
     }
 
     private List<CommittedEvent> listSurvivingFills(TradeSelection selection) {

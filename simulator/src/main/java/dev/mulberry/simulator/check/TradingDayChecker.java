@@ -76,7 +76,7 @@ public final class TradingDayChecker {
                         && state.schedule().findNextClose(state.throughTime()).isAfter(now.plus(MIN_REMAINING_DAY));
     }
 
-    private static void checkPhase(CommittedEvent committed, ReferenceData data, TradingPhase minPhase) {
+    static void checkPhase(CommittedEvent committed, ReferenceData data, TradingPhase minPhase) {
         ScheduleState state = data.getScheduleState();
         if (state == null) {
             return;

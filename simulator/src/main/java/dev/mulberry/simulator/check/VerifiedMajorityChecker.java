@@ -30,6 +30,8 @@ public final class VerifiedMajorityChecker implements HostListener {
     private final Map<Replica, Long> unverifiedSinceNanos = new HashMap<>();
 
     private final Map<Integer, Long> startNanosByNodeId = new HashMap<>();
+    private final Map<Integer, Integer> usedWitnessCountsByNodeId = new HashMap<>();
+    private final Map<Replica, List<Integer>> voterIdsAtStart = new HashMap<>();
 
     /** The replicas of running processes that have not been seen recovered. */
     private final List<Replica> pendingReplicas = new ArrayList<>();
@@ -53,6 +55,8 @@ public final class VerifiedMajorityChecker implements HostListener {
     @Override
     public void onProcessStarted(SimulatedNode node) {
         startNanosByNodeId.put(node.getId(), getNowNanos());
+        usedWitnessCountsByNodeId.remove(node.getId());
+        listReplicas(node).forEach(replica -> voterIdsAtStart.put(replica, getVoterIds(replica)));
         pendingReplicas.addAll(listReplicas(node));
     }
 
@@ -78,7 +82,7 @@ public final class VerifiedMajorityChecker implements HostListener {
         List<Replica> recoveredReplicas = new ArrayList<>();
         for (Replica replica : pendingReplicas) {
             SimulatedNode node = cluster.getNode(replica.nodeId());
-            if (hasCount(node, ATTESTATION_COUNTER)) {
+            if (getCount(replica, ATTESTATION_COUNTER) > 0) {
                 unverifiedSinceNanos.remove(replica);
             }
             if (node.getRaftGroup(replica.group()).isRecovered()) {
@@ -89,7 +93,16 @@ public final class VerifiedMajorityChecker implements HostListener {
         // One recovery can be the evidence for another.
         while (!recoveredReplicas.isEmpty()) {
             List<Replica> justifiedReplicas =
-                    recoveredReplicas.stream().filter(this::hasEvidence).toList();
+                    recoveredReplicas.stream().filter(this::hasVerifiedMajority).toList();
+            if (justifiedReplicas.isEmpty()) {
+                // The replica that started first is the one that had to do without the others.
+                justifiedReplicas = recoveredReplicas.stream()
+                        .filter(this::hasUnusedWitness)
+                        .limit(1)
+                        .toList();
+                justifiedReplicas.forEach(
+                        replica -> usedWitnessCountsByNodeId.merge(replica.nodeId(), 1, Integer::sum));
+            }
             Replica first = recoveredReplicas.getFirst();
             require(
                     !justifiedReplicas.isEmpty(),
@@ -101,22 +114,42 @@ public final class VerifiedMajorityChecker implements HostListener {
         }
     }
 
-    private boolean hasEvidence(Replica replica) {
-        SimulatedNode node = cluster.getNode(replica.nodeId());
-        long startNanos = startNanosByNodeId.getOrDefault(replica.nodeId(), 0L);
-        List<Integer> voterIds =
-                node.getRaftGroup(replica.group()).getConfiguration().voters();
-        long verifiedCount = voterIds.stream()
-                .map(voterId -> new Replica(voterId, replica.group()))
-                .filter(voter -> unverifiedSinceNanos.getOrDefault(voter, Long.MAX_VALUE) > startNanos)
-                .count();
-        // An even number of voters includes the surplus one of a replacement, which may have come after the survey.
-        int requiredCount = hasCount(node, WITNESS_COUNTER) ? 1 : Math.ceilDiv(voterIds.size(), 2);
-        return hasCount(node, ATTESTATION_COUNTER) || verifiedCount >= requiredCount;
+    private boolean hasVerifiedMajority(Replica replica) {
+        List<Integer> voterIds = getVoterIds(replica);
+        // A voter that joined after the replica's start may have come after its survey, which then needed one disk
+        // less.
+        int requiredCount = voterIds.equals(voterIdsAtStart.get(replica))
+                ? voterIds.size() / 2 + 1
+                : Math.ceilDiv(voterIds.size(), 2);
+        return getCount(replica, ATTESTATION_COUNTER) > 0
+                || listVerifiedVoterIds(replica).size() >= requiredCount;
     }
 
-    private static boolean hasCount(SimulatedNode node, String counterName) {
-        return node.getNode().getContext().getCounters().getCounter(counterName).sum() > 0;
+    /** A node counts the witnesses of all its groups together, so each count justifies one recovery. */
+    private boolean hasUnusedWitness(Replica replica) {
+        return getCount(replica, WITNESS_COUNTER) > usedWitnessCountsByNodeId.getOrDefault(replica.nodeId(), 0)
+                && listVerifiedVoterIds(replica).stream().anyMatch(voterId -> voterId != replica.nodeId());
+    }
+
+    private List<Integer> listVerifiedVoterIds(Replica replica) {
+        long startNanos = startNanosByNodeId.getOrDefault(replica.nodeId(), 0L);
+        return getVoterIds(replica).stream()
+                .filter(voterId ->
+                        unverifiedSinceNanos.getOrDefault(new Replica(voterId, replica.group()), Long.MAX_VALUE)
+                                > startNanos)
+                .toList();
+    }
+
+    private List<Integer> getVoterIds(Replica replica) {
+        return cluster.getNode(replica.nodeId())
+                .getRaftGroup(replica.group())
+                .getConfiguration()
+                .voters();
+    }
+
+    private long getCount(Replica replica, String counterName) {
+        SimulatedNode node = cluster.getNode(replica.nodeId());
+        return node.getNode().getContext().getCounters().getCounter(counterName).sum();
     }
 
     private static List<Replica> listReplicas(SimulatedNode node) {

@@ -9,6 +9,7 @@ import dev.mulberry.protocol.Values;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.check.RiskRulesChecker;
 import dev.mulberry.simulator.workload.RandomWorkload;
+import dev.mulberry.simulator.workload.ReportWorkload;
 import dev.mulberry.simulator.workload.ShortNight;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import java.math.BigInteger;
@@ -24,14 +25,16 @@ final class RiskWorkload {
 
     private final Simulation simulation;
     private final RandomWorkload workload;
+    private final ReportWorkload reports;
     private final RandomChoices choices;
     private List<String> firmNames = List.of();
     private long limitInOrders;
     private @Nullable RiskRulesChecker rulesChecker;
 
-    RiskWorkload(Simulation simulation, RandomWorkload workload) {
+    RiskWorkload(Simulation simulation, RandomWorkload workload, ReportWorkload reports) {
         this.simulation = simulation;
         this.workload = workload;
+        this.reports = reports;
         choices = new RandomChoices(simulation);
     }
 
@@ -109,6 +112,7 @@ final class RiskWorkload {
                         "0.00000001",
                         Long.toString(maxValue),
                         "percent")));
+        reports.recordPriceType(instrument, PriceType.PERCENT);
         rulesChecker = new RiskRulesChecker(
                 instrument, price + 1, BigInteger.valueOf(maxValue).multiply(BigInteger.valueOf(100 * Prices.SCALE)));
     }

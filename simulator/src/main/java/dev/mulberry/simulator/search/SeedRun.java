@@ -216,7 +216,7 @@ public record SeedRun(
                 connectReportReader(simulation, counterparties.listFirmRows(), new RandomChoices(simulation));
         counterparties.start(workload::isRunning);
         reports.start(workload::isRunning);
-        RiskWorkload risks = new RiskWorkload(simulation, workload);
+        RiskWorkload risks = new RiskWorkload(simulation, workload, reports);
         risks.setControls(seed);
         BackupWorkload backups = new BackupWorkload(simulation, seed);
         int roundCount = scheduler.getRandom().nextInt(5) == 0 ? 2 : 1;

@@ -24,6 +24,8 @@ import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.AccountRoles;
+import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.PriceType;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.simulator.check.BustChecker;
@@ -80,7 +82,11 @@ public final class ReportWorkload {
         this.siteChooser = siteChooser;
         random = cluster.getScheduler().getRandom();
         checker = new ReportChecker(
-                logs, reader, referenceData.getAccounts(), cluster.getSettings().getSiteCount());
+                logs,
+                reader,
+                referenceData.getAccounts(),
+                referenceData.getInstruments(),
+                cluster.getSettings().getSiteCount());
         recordChecker = new RecordReadChecker(logs, reader);
         bustChecker = new BustChecker(logs, reader, cluster.getSettings().getSiteCount());
         site = NodeId.parseSiteName(siteChooser.get());
@@ -103,6 +109,10 @@ public final class ReportWorkload {
         isTrading = tradingCondition;
         scheduleRead();
         followAtAnySite();
+    }
+
+    public void recordPriceType(Instrument instrument, PriceType priceType) {
+        checker.recordPriceType(instrument, priceType);
     }
 
     /** Ends the random reads, and describes a trade that the follower lacks, unless retention overtook it. */
@@ -258,9 +268,8 @@ public final class ReportWorkload {
                 tradeReader -> readBatches(
                         tradeReader,
                         trade -> {
-                            if (trade.bustId() == null) {
-                                checker.recordFollowedTrade(trade);
-                            } else {
+                            checker.recordFollowedTrade(trade);
+                            if (trade.bustId() != null) {
                                 bustChecker.recordFollowedBust(trade);
                             }
                             followToken =

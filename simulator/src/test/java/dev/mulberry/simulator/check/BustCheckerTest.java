@@ -19,6 +19,9 @@ import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.PriceType;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TradeStatus;
+import dev.mulberry.simulator.runtime.ClusterSettings;
+import dev.mulberry.simulator.runtime.Recorder;
+import dev.mulberry.simulator.runtime.Scheduler;
 import dev.mulberry.simulator.runtime.Violation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +34,9 @@ class BustCheckerTest {
     private static final int TRADER_ID = 2;
     private static final long QUANTITY = 10;
 
-    private final CommittedLogs logs = new CommittedLogs();
+    private final Scheduler scheduler = new Scheduler(1);
+    private final Checkers checkers = new Checkers(ClusterSettings.DEFAULT, scheduler, new Recorder(scheduler, null));
+    private final CommittedLogs logs = checkers.getLogs();
     private final BustChecker checker = new BustChecker(logs, OPERATOR, /* siteCount= */ 3);
     private long lastIndex;
     private final EventId fillId = commitEvent(0, createEvent(EventType.FILL, QUANTITY));
@@ -84,14 +89,38 @@ class BustCheckerTest {
     }
 
     @Test
+    void followerGetsTheFirstSurvivingBust() {
+        checker.recordRequest(fillId, "why");
+        logBust(0, QUANTITY);
+        checker.recordFollowedBust(createTrade(logBust(1, QUANTITY)));
+        assertViolation(checker::checkFinalLogs, "is not the first surviving bust");
+
+        logs.declareSiteLost(0);
+        checker.checkFinalLogs();
+
+        logs.declareSiteLost(1);
+        assertViolation(checker::checkFinalLogs, "is not the first surviving bust");
+    }
+
+    @Test
     void eachPartyGetsItsOwnSide() {
-        EventId bustId = logBust(0, QUANTITY);
-        FillBust traderView =
-                new FillBust(bustId, 0, fillId, 0, false, TRADER_ID, 0, 0, Side.BUY, 0, QUANTITY, DEALER_ID, 0, "why");
+        FillBust traderView = createTraderView(logBust(0, QUANTITY));
 
         BustChecker.checkNotice(logs, TRADER_ID, traderView);
         BustChecker.checkNotice(logs, DEALER_ID, traderView.toCounterpartyView());
         assertViolation(() -> BustChecker.checkNotice(logs, DEALER_ID, traderView), "was told");
+    }
+
+    @Test
+    void sessionIsToldOnceOfAFillsBust() {
+        SessionChecker session = checkers.createSessionChecker(TRADER_ID);
+        session.onFillBusted(createTraderView(logBust(0, QUANTITY)));
+
+        assertViolation(() -> session.onFillBusted(createTraderView(logBust(1, QUANTITY))), "was told twice");
+    }
+
+    private FillBust createTraderView(EventId bustId) {
+        return new FillBust(bustId, 0, fillId, 0, false, TRADER_ID, 0, 0, Side.BUY, 0, QUANTITY, DEALER_ID, 0, "why");
     }
 
     private BustStatus createStatus(EventId bustId, boolean confirmed) {

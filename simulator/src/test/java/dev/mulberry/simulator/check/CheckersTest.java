@@ -16,6 +16,7 @@ import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Recorder;
 import dev.mulberry.simulator.runtime.Scheduler;
 import dev.mulberry.simulator.runtime.Violation;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -161,6 +162,21 @@ class CheckersTest {
                     default -> createDealerEvent(EventType.AMENDED).set(EventField.QUANTITY, 49);
                 });
         assertViolation(kind + " of 9 is below", () -> new MinFillChecker(BOND, 10).checkEvents(logs));
+    }
+
+    @Test
+    void fillAtAnEarlierPriceIsCaughtOnlyAtASiteThatWasSaidToHaveTheAmend() {
+        RepriceChecker checker = new RepriceChecker(logs);
+        CommittedEvent amend =
+                commitEvent(0, createDealerEvent(EventType.REPRICED).set(EventField.PRICE, 101));
+        commitEvent(1, createFill(1).set(EventField.PRICE, 100));
+        checker.recordAnswer(amend.id(), /* pendingSites= */ List.of(2));
+        commitEvent(1, createFill(1).set(EventField.PRICE, 101));
+        commitEvent(2, createFill(1).set(EventField.PRICE, 100));
+        checker.checkFills();
+
+        commitEvent(1, createFill(1).set(EventField.PRICE, 100));
+        assertViolation("has an earlier price", checker::checkFills);
     }
 
     private void postThirtyPerSite() {

@@ -1,5 +1,6 @@
 package dev.mulberry.simulator.check;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mulberry.client.model.Order;
@@ -15,9 +16,12 @@ import dev.mulberry.protocol.TimeInForce;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Links;
+import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,6 +91,17 @@ class ClusterCheckersTest {
 
         assertThatThrownBy(() -> simulation.runFor(Duration.ofSeconds(5)))
                 .hasMessageContaining("after every close, disable and cancel-on-disconnect");
+    }
+
+    @Test
+    void groupWithMostVotersInOneZoneIsFound() {
+        List<SimulatedNode> nodes = simulation.getNodes("a");
+        Map<Integer, String> zonesByNodeId = new HashMap<>();
+        nodes.forEach(node -> zonesByNodeId.put(node.getId(), "zone-" + node.getName()));
+        assertThat(ZoneChecker.findDependentGroup(nodes, zonesByNodeId)).isEmpty();
+
+        zonesByNodeId.put(simulation.getNode("a2").getId(), "zone-a1");
+        assertThat(ZoneChecker.findDependentGroup(nodes, zonesByNodeId)).isPresent();
     }
 
     /** Tells the checkers of a command, while {@code actualCommand} runs in its place. */

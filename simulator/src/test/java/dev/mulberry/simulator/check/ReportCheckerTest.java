@@ -1,6 +1,7 @@
 package dev.mulberry.simulator.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mulberry.client.model.EventId;
@@ -115,9 +116,62 @@ class ReportCheckerTest {
         for (Trade trade : List.of(
                 createTrade(fill, TradeStatus.ACCEPTED, BOND, FILL_QUANTITY + 1, BUYER, SELLER),
                 createTrade(fill, TradeStatus.ACCEPTED, BOND, FILL_QUANTITY, SELLER, BUYER),
+                createTrade(fill, TradeStatus.ACCEPTED, new Instrument(0, "NOTE", 0), FILL_QUANTITY, BUYER, SELLER),
                 createTrade(fill, TradeStatus.ACCEPTED, NOTE, FILL_QUANTITY, BUYER, SELLER))) {
             assertViolation(() -> checkTrades(trade), "differs from");
         }
+    }
+
+    @Test
+    void tradeMustHaveItsInstrumentsPriceType() {
+        Trade trade = createTrade(logFill(SITE_A), TradeStatus.ACCEPTED);
+        checker.recordPriceType(NOTE, PriceType.PERCENT);
+        checkTrades(trade);
+
+        checker.recordPriceType(BOND, PriceType.PERCENT);
+        assertViolation(() -> checkTrades(trade), "differs from");
+    }
+
+    @Test
+    void onlyABustedTradeNamesABustWhichMustBeItsOwn() {
+        CommittedEvent fill = logFill(SITE_A);
+        EventId bustId = logBust(fill).id();
+        EventId foreignBustId = logBust(logFill(SITE_A)).id();
+        checkTrades(createTrade(fill, fill, TradeStatus.BUSTED, bustId));
+
+        assertViolation(() -> checkTrades(createTrade(fill, fill, TradeStatus.ACCEPTED, bustId)), "differs from");
+        assertViolation(
+                () -> checkTrades(createTrade(fill, fill, TradeStatus.BUSTED, foreignBustId)), "is no committed bust");
+        assertViolation(() -> checkTrades(createTrade(fill, TradeStatus.BUSTED)), "is no committed bust");
+    }
+
+    @Test
+    void bustedTradeOfACompleteReadNeedsASecondSite() {
+        CommittedEvent fill = logFill(SITE_A);
+        Trade trade = createTrade(fill, fill, TradeStatus.BUSTED, logBust(fill).id());
+        ThrowingCallable read = () -> checker.checkTrades(TradeSelection.ALL, List.of(trade), trade.timestamp());
+        assertViolation(read, "a complete read has the unconfirmed");
+
+        importEvent(SITE_B, fill);
+        assertThatCode(read).doesNotThrowAnyException();
+    }
+
+    @Test
+    void followedBustRepeatsAnEarlierRowWithTheBustsIdAndTimestamp() {
+        CommittedEvent fill = logFill(SITE_A);
+        CommittedEvent bust = logBust(fill);
+        Trade bustRow = createTrade(fill, bust, TradeStatus.BUSTED, bust.id());
+        assertViolation(() -> checker.recordFollowedTrade(bustRow), "precedes its trade");
+        assertViolation(
+                () -> checker.recordFollowedTrade(createTrade(fill, TradeStatus.BUSTED)), "is no committed bust");
+
+        checker.recordFollowedTrade(createTrade(fill, TradeStatus.ACCEPTED));
+        checker.recordFollowedTrade(bustRow);
+
+        assertThat(checker.findUnfollowedTrade()).isEmpty();
+        assertViolation(
+                () -> checker.recordFollowedTrade(createTrade(fill, fill, TradeStatus.BUSTED, bust.id())),
+                "differs from");
     }
 
     @Test
@@ -238,7 +292,8 @@ class ReportCheckerTest {
     }
 
     private ReportChecker createChecker(Account reader) {
-        return new ReportChecker(logs, reader, List.of(OPERATOR, DEALER, TRADER, OUTSIDER), SITE_COUNT);
+        return new ReportChecker(
+                logs, reader, List.of(OPERATOR, DEALER, TRADER, OUTSIDER), List.of(BOND, NOTE), SITE_COUNT);
     }
 
     private void checkList(OpenRequest... requests) {
@@ -286,6 +341,14 @@ class ReportCheckerTest {
                         .set(EventField.QUANTITY, FILL_QUANTITY)
                         .set(EventField.POSTING_ACCOUNT_ID, DEALER.id())
                         .set(EventField.POSTING_REQUEST_ID, POSTING_ID));
+    }
+
+    private CommittedEvent logBust(CommittedEvent fill) {
+        return commitEvent(
+                SITE_A,
+                createEvent(EventType.FILL_BUSTED, TRADER, ORDER_ID)
+                        .set(EventField.SITE, fill.id().origin())
+                        .set(EventField.FILL_POSITION, fill.id().position()));
     }
 
     private void logOperatorCancel(Account sender) {
@@ -338,6 +401,24 @@ class ReportCheckerTest {
                 seller,
                 POSTING_ID,
                 PriceType.UNIT);
+    }
+
+    private static Trade createTrade(
+            CommittedEvent fill, CommittedEvent timestampSource, TradeStatus status, EventId bustId) {
+        return new Trade(
+                fill.id(),
+                timestampSource.event().getTimestamp(),
+                status,
+                BOND,
+                Side.BUY,
+                PRICE,
+                FILL_QUANTITY,
+                BUYER,
+                ORDER_ID,
+                SELLER,
+                POSTING_ID,
+                PriceType.UNIT,
+                bustId);
     }
 
     private static OpenRequest createRequest(RequestKind kind, Party owner, Side side, long remainingQuantity) {

@@ -16,22 +16,40 @@ class VerifiedMajorityCheckerTest {
 
     @Test
     void rejectsARecoveryFromOneVerifiedDiskOfThree() {
-        assertThatThrownBy(() -> restartWithHiddenReboots(2))
+        assertThatThrownBy(() -> restartWithHiddenReboots(2, /* witnessCount= */ 0))
                 .hasMessageContaining("from a majority of unverified disks");
     }
 
     @Test
     void acceptsARecoveryFromTwoVerifiedDisksOfThree() {
-        assertThatCode(() -> restartWithHiddenReboots(1)).doesNotThrowAnyException();
+        assertThatCode(() -> restartWithHiddenReboots(1, /* witnessCount= */ 0)).doesNotThrowAnyException();
     }
 
-    private void restartWithHiddenReboots(int rebootCount) {
+    @Test
+    void oneWitnessJustifiesOnlyOneGroupOfItsNode() {
+        assertThatThrownBy(() -> restartWithHiddenReboots(2, /* witnessCount= */ 1))
+                .hasMessageContaining("from a majority of unverified disks");
+    }
+
+    @Test
+    void acceptsARecoveryWithAWitnessForEachGroup() {
+        assertThatCode(() -> restartWithHiddenReboots(2, /* witnessCount= */ 2)).doesNotThrowAnyException();
+    }
+
+    /** The first node claims {@code witnessCount} witnesses for its two groups. */
+    private void restartWithHiddenReboots(int rebootCount, int witnessCount) {
         VerifiedMajorityChecker checker = new VerifiedMajorityChecker(simulation.getCluster());
         simulation.getCluster().setHostListener(checker);
         List<SimulatedNode> nodes = simulation.startCluster().getNodes("a");
         nodes.forEach(SimulatedNode::kill);
         nodes.subList(0, rebootCount).forEach(checker::onContinuityLost);
         nodes.forEach(SimulatedNode::start);
+        nodes.getFirst()
+                .getNode()
+                .getContext()
+                .getCounters()
+                .getCounter("witnessed_recoveries")
+                .add(witnessCount);
         simulation.runFor(Duration.ofSeconds(2));
         simulation.awaitReadiness();
     }
