@@ -6,6 +6,7 @@ import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.site.Sites;
+import dev.mulberry.engine.state.CacheLineLoader;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.Table;
@@ -71,6 +72,10 @@ public final class Allowances {
 
     public boolean isLimited(int firmId) {
         return activeCount != 0 && table.getInt(firmId, ACTIVE) != 0;
+    }
+
+    public void prefetchFirm(int firmId, CacheLineLoader loader) {
+        loader.addLine(table.getAddress(firmId));
     }
 
     public DailyLimit getLimit(int firmId) {

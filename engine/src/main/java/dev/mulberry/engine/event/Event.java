@@ -228,8 +228,12 @@ public final class Event {
 
     /** Writes the trailer at {@code targetOffset}, and returns the offset after it. */
     int writeTrailer(MutableDirectBuffer target, int targetOffset) {
-        // Most have 2 or 3 bytes, for which a bulk copy costs more than a loop.
-        for (int index = 0; index < trailerLength; index++) {
+        // Without a client reference most have 2 or 3 bytes, for which a bulk copy costs more than a loop.
+        int index = 0;
+        for (; index + Long.BYTES <= trailerLength; index += Long.BYTES) {
+            target.putLong(targetOffset + index, trailerBuffer.getLong(trailerOffset + index));
+        }
+        for (; index < trailerLength; index++) {
             target.putByte(targetOffset + index, trailerBuffer.getByte(trailerOffset + index));
         }
         return targetOffset + trailerLength;

@@ -3,7 +3,6 @@ package dev.mulberry.engine.ledger;
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
 import dev.mulberry.engine.idempotency.RequestTable;
-import dev.mulberry.engine.site.Counterparties;
 import dev.mulberry.engine.state.CacheLineLoader;
 import dev.mulberry.engine.state.KeyedRows;
 import dev.mulberry.engine.state.PoolPrefetcher;
@@ -44,6 +43,9 @@ public final class RowPrefetcher {
         final long[] secondKeys = new long[CAPACITY];
         final int[] accesses = new int[CAPACITY];
 
+        /** The order's account, for {@link #ACCESS_BEST_POSTING}. */
+        final int[] accountIds = new int[CAPACITY];
+
         /** First the bucket, and then the row of its chain that has been reached. */
         final int[] positions = new int[CAPACITY];
 
@@ -57,6 +59,7 @@ public final class RowPrefetcher {
             firstKeys[target] = firstKeys[source];
             secondKeys[target] = secondKeys[source];
             accesses[target] = accesses[source];
+            accountIds[target] = accountIds[source];
             positions[target] = position;
         }
     }
@@ -64,11 +67,11 @@ public final class RowPrefetcher {
     private final Lookups postingLookups = new Lookups();
     private final Lookups bookLookups = new Lookups();
     private final PoolPrefetcher pools;
+    private final ControlPrefetcher controls;
     private final CacheLineLoader loader;
     private final Postings postings;
     private final SumTrees trees;
     private final Books books;
-    private final Counterparties counterparties;
     private final RequestTable requests;
     private final int[] requestAccountIds = new int[3 * CAPACITY];
     private int requestCount;
@@ -80,11 +83,11 @@ public final class RowPrefetcher {
 
     public RowPrefetcher(ShardState state) {
         pools = state.store().getPoolPrefetcher();
+        controls = new ControlPrefetcher(state, CAPACITY);
         loader = state.store().getLoader();
         postings = state.postings();
         trees = postings.getTrees();
         books = state.books();
-        counterparties = state.controls().getCounterparties();
         requests = state.requests();
     }
 
@@ -104,7 +107,8 @@ public final class RowPrefetcher {
 
     public void addOrder(int accountId, int instrumentId, int postingSide) {
         addRequest(accountId);
-        counterparties.prefetchFirmId(accountId, loader);
+        controls.addAccount(accountId);
+        bookLookups.accountIds[bookLookups.count] = accountId;
         addBook(instrumentId, postingSide, ACCESS_BEST_POSTING);
     }
 
@@ -131,6 +135,7 @@ public final class RowPrefetcher {
             requestCount = 0;
         }
         loader.loadLines();
+        controls.prefetchAllowances();
         for (int index = 0; index < postingLookups.count; index++) {
             postingLookups.positions[index] = postings.getChain(postingLookups.positions[index]);
             postings.prefetchPosting(postingLookups.positions[index], loader);
@@ -146,6 +151,7 @@ public final class RowPrefetcher {
             advanceBookLookups();
             loader.loadLines();
         }
+        controls.loadRows();
         postingLookups.count = 0;
         bookLookups.count = 0;
         innerEntryCount = 0;
@@ -198,7 +204,9 @@ public final class RowPrefetcher {
             int book = lookups.positions[index];
             if (rows.hasKey(book, lookups.firstKeys[index], lookups.secondKeys[index])) {
                 if (lookups.accesses[index] == ACCESS_BEST_POSTING) {
-                    postings.prefetchPosting(trees.findFirstWeighted(book, Postings.WEIGHT_OFFERED), loader);
+                    int best = trees.findFirstWeighted(book, Postings.WEIGHT_OFFERED);
+                    postings.prefetchPosting(best, loader);
+                    controls.addOrder(lookups.accountIds[index], (int) lookups.firstKeys[index], best);
                 } else {
                     trees.prefetchLaterRootEntries(book, loader);
                 }

@@ -55,6 +55,14 @@ public final class Counterparties {
         loader.addLine(firmIds.getAddress(accountId >> 1));
     }
 
+    public void prefetchDealerRule(int dealerFirmId, CacheLineLoader loader) {
+        loader.addLine(dealers.getAddress(dealerFirmId));
+    }
+
+    public void prefetchException(int dealerFirmId, int clientFirmId, CacheLineLoader loader) {
+        loader.addLine(exceptionWords.getAddress(dealers.getInt(dealerFirmId, FIRST_WORD) + clientFirmId / Long.SIZE));
+    }
+
     /** Returns the number of accounts whose firms this shard has, or 0 under earlier rules. */
     public int getAccountCount() {
         return accountCount;

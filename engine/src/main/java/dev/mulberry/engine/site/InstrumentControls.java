@@ -1,5 +1,6 @@
 package dev.mulberry.engine.site;
 
+import dev.mulberry.engine.state.CacheLineLoader;
 import dev.mulberry.engine.state.IntMap;
 import dev.mulberry.engine.state.KeyedRows;
 import dev.mulberry.engine.state.RowLayout;
@@ -103,6 +104,10 @@ public final class InstrumentControls {
     public PriceType getPriceType(int instrumentId) {
         int bits = percentPrices.getInt(instrumentId / Long.SIZE, instrumentId / Integer.SIZE % 2);
         return (bits & (1 << instrumentId)) != 0 ? PriceType.PERCENT : PriceType.UNIT;
+    }
+
+    public void prefetchPriceType(int instrumentId, CacheLineLoader loader) {
+        loader.addLine(percentPrices.getAddress(instrumentId / Long.SIZE));
     }
 
     /** See {@link Values#computeValue}. */

@@ -1,5 +1,7 @@
 package dev.mulberry.engine.site;
 
+import dev.mulberry.engine.state.CacheLineLoader;
+import dev.mulberry.engine.state.Cells;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.Table;
@@ -45,6 +47,10 @@ public final class QuoteProtections {
         return protectedCount > 0;
     }
 
+    public void prefetchAccount(int accountId, CacheLineLoader loader) {
+        loader.addLines(rows.getAddress(accountId), Math.ceilDiv(LAYOUT.getWidth(), Table.LONGS_PER_CACHE_LINE));
+    }
+
     public boolean hasLimit(int accountId, long maxValue, int intervalMillis) {
         return rows.get(accountId, MAX_VALUE) == maxValue && rows.getInt(accountId, INTERVAL_MILLIS) == intervalMillis;
     }
@@ -79,8 +85,9 @@ public final class QuoteProtections {
         if (maxValue == 0) {
             return;
         }
-        for (int cell = 0; cell < window.length; cell++) {
-            window[cell] = rows.get(accountId, WINDOW + cell);
+        long address = rows.getAddress(accountId);
+        for (int cell = 0; cell < ValueWindow.CELL_COUNT; cell++) {
+            window[cell] = Cells.get(address, WINDOW + cell);
         }
         long sum = ValueWindow.addValue(window, nowNanos, rows.getInt(accountId, INTERVAL_MILLIS), value);
         saveWindow(accountId);
@@ -114,8 +121,9 @@ public final class QuoteProtections {
     }
 
     private void saveWindow(int accountId) {
-        for (int cell = 0; cell < window.length; cell++) {
-            rows.set(accountId, WINDOW + cell, window[cell]);
+        long address = rows.getWritableAddress(accountId);
+        for (int cell = 0; cell < ValueWindow.CELL_COUNT; cell++) {
+            Cells.set(address, WINDOW + cell, window[cell]);
         }
     }
 }
