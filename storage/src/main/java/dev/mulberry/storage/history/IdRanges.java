@@ -29,13 +29,14 @@ final class IdRanges {
         return isIntact ? file.slice().order(ByteOrder.LITTLE_ENDIAN) : null;
     }
 
-    /** Returns false if no event that {@code rows} describe refers to the request. */
+    /** Returns false if no event that {@code rows} describe refers to the request. {@code account} is {@link HistoryEvent#NO_KEY} for any. */
     static boolean mayContain(ByteBuffer rows, int account, long requestId) {
         long key = computeKey(account, requestId);
         for (int offset = 0; offset < rows.capacity(); offset += ROW_BYTES) {
-            if (rows.getLong(offset) == key) {
-                return rows.getLong(offset + Long.BYTES) <= requestId
-                        && requestId <= rows.getLong(offset + 2 * Long.BYTES);
+            if ((account == HistoryEvent.NO_KEY || rows.getLong(offset) == key)
+                    && rows.getLong(offset + Long.BYTES) <= requestId
+                    && requestId <= rows.getLong(offset + 2 * Long.BYTES)) {
+                return true;
             }
         }
         return false;

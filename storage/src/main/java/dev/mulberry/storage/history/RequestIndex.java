@@ -66,7 +66,7 @@ final class RequestIndex {
         }
     }
 
-    /** Returns the first index from {@code fromIndex} whose event may refer to the request. */
+    /** Returns the first index from {@code fromIndex} whose event may refer to the request. {@code account} is {@link HistoryEvent#NO_KEY} for any. */
     long findFirstCandidate(long fromIndex, int leafEventCount, int account, long requestId) throws IOException {
         long index = fromIndex;
         for (int level = LEVEL_COUNT - 1; level >= 0; level--) {

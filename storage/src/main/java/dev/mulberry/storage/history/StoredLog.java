@@ -250,9 +250,9 @@ final class StoredLog {
 
     private void skipOtherRequests(HistoryPage page) throws IOException {
         HistoryQuery query = page.getQuery();
-        if (query.requestId() > 0 && query.accounts().size() == 1) {
+        if (query.requestId() > 0 && query.accounts().size() <= 1) {
             // Unlike the set's iterator, forEachInt keeps no state in the set.
-            MutableInteger account = new MutableInteger();
+            MutableInteger account = new MutableInteger(HistoryEvent.NO_KEY);
             query.accounts().forEachInt(account::set);
             page.skipThrough(directory
                             .getRequestIndex()

@@ -129,12 +129,15 @@ class RecoveryCostTest {
             for (int count = 0; count < 50; count++) {
                 HistoryEvent chosen = events.get(random.nextInt(events.size()));
                 long requestId = readId(chosen) + random.nextInt(2);
-                assertThat(searchIndexes(chosen.getFirstAccount(), requestId))
-                        .isEqualTo(events.stream()
-                                .filter(event -> event.getFirstAccount() == chosen.getFirstAccount()
-                                        && readId(event) == requestId)
-                                .map(HistoryEvent::getIndex)
-                                .toList());
+                for (int account : new int[] {chosen.getFirstAccount(), HistoryEvent.NO_KEY}) {
+                    assertThat(searchIndexes(account, requestId))
+                            .isEqualTo(events.stream()
+                                    .filter(event ->
+                                            (account == HistoryEvent.NO_KEY || event.getFirstAccount() == account)
+                                                    && readId(event) == requestId)
+                                    .map(HistoryEvent::getIndex)
+                                    .toList());
+                }
             }
         }
     }
@@ -146,6 +149,7 @@ class RecoveryCostTest {
                 Log log = new Log(eventCount, ids).storeAndIndex();
                 long[] readBytes = {
                     log.measureSearch(0, ids.applyAsLong(eventCount / 2), 1),
+                    log.measureSearch(HistoryEvent.NO_KEY, ids.applyAsLong(eventCount / 2), 1),
                     log.measureSearch(0, ids.applyAsLong(eventCount / 2) + 1, 0),
                     log.measureSearch(0, ids.applyAsLong(eventCount + 4), 0)
                 };
