@@ -44,7 +44,7 @@ public final class WarmUp {
     private static final int MIN_INTERVALS_PER_ROUND = 3;
 
     /** The compiler selects methods by their call counts, so a slow machine needs more intervals; see journal/measurements/restart-time.md. */
-    private static final int MIN_REPORTS_PER_ROUND = 40_000;
+    static final int MIN_REPORTS_PER_ROUND = 40_000;
 
     /** Two throwaway clusters at once need about 400 MiB beside the real node. */
     private static final int MIN_OVERLAP_HEAP_MEBIBYTES = 1536;
@@ -172,9 +172,10 @@ public final class WarmUp {
             traffic.openSessions(cluster::getClientAddresses);
             long previousReportCount = previousRound.get();
             traffic.sendRequests(UNCONTROLLED_DURATION);
-            traffic.enableControls();
+            boolean hasControls = false;
             int intervalCount = 0;
             do {
+                hasControls = hasControls || traffic.tryEnableControls();
                 cluster.pauseNextNode();
                 if (++intervalCount == PARTITION_INTERVAL_NUMBER && round.hasOutages) {
                     cluster.pauseLastSite();

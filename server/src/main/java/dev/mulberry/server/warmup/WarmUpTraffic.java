@@ -27,8 +27,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -60,16 +62,19 @@ final class WarmUpTraffic implements AutoCloseable {
     private final SplittableRandom random = new SplittableRandom(1);
     private final AtomicLong reportCount = new AtomicLong();
     private final AtomicLong rejectionCount = new AtomicLong();
+    private final Set<Reason> reasons = ConcurrentHashMap.newKeySet();
     private final List<Posting> postings = new ArrayList<>();
     private final SessionListener listener = new SessionListener() {
         @Override
         public void onEncodedReport(ExecutionReportDecoder report) {
             reportCount.incrementAndGet();
+            reasons.add(report.reason());
         }
 
         @Override
         public void onRejected(Request request, Reason reason, String detail) {
             rejectionCount.incrementAndGet();
+            reasons.add(reason);
         }
     };
 
@@ -93,6 +98,11 @@ final class WarmUpTraffic implements AutoCloseable {
 
     long getReportCount() {
         return reportCount.get();
+    }
+
+    /** Returns the reasons of all reports and rejections so far. */
+    Set<Reason> getReasons() {
+        return Set.copyOf(reasons);
     }
 
     /** Creates the instruments and accounts, and logs on. */
@@ -126,12 +136,18 @@ final class WarmUpTraffic implements AutoCloseable {
         traders = sessions.subList(dealerSessionCount, sessions.size());
     }
 
-    /** Turns on the {@link WarmUpControls}. */
-    void enableControls() throws ExecutionException, InterruptedException, TimeoutException {
-        awaitResult(WarmUpControls.loadControls(Objects.requireNonNull(operatorSession), instruments, accounts));
-        awaitResult(WarmUpControls.protectDealers(IntStream.range(0, DEALER_COUNT)
+    /** Turns on the {@link WarmUpControls}, and returns false if a command fails, as it may in a failover. It can be repeated. */
+    boolean tryEnableControls() throws InterruptedException, TimeoutException {
+        List<Session> dealersOfFirstSite = IntStream.range(0, DEALER_COUNT)
                 .mapToObj(index -> dealers.get(index * siteCount))
-                .toList()));
+                .toList();
+        try {
+            awaitResult(WarmUpControls.loadControls(Objects.requireNonNull(operatorSession), instruments, accounts));
+            awaitResult(WarmUpControls.protectDealers(dealersOfFirstSite));
+            return true;
+        } catch (ExecutionException _) {
+            return false;
+        }
     }
 
     /** Sends bursts of random size. A burst is skipped while no answer arrives, so a slow machine is not flooded. */

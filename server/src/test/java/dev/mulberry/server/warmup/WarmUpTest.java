@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.mulberry.clock.TimeSource;
+import dev.mulberry.protocol.Reason;
 import dev.mulberry.server.config.ClusterConfiguration;
 import dev.mulberry.server.config.NodeResources;
 import dev.mulberry.server.os.SystemTimeSource;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -32,6 +34,28 @@ class WarmUpTest {
         assertThat(Thread.getAllStackTraces().keySet())
                 .extracting(Thread::getName)
                 .doesNotContain("log-writer", "c3/shard-0");
+    }
+
+    @Test
+    @Timeout(120)
+    void trafficReachesTheRefusalOfEachRiskControl(@TempDir Path directory) throws Exception {
+        ClusterConfiguration configuration = WarmUpCluster.writeConfiguration(directory, 1, /* logIoUring= */ false);
+        Set<Reason> expected = Set.of(Reason.PRICE_OUT_OF_BAND, Reason.ORDER_VALUE_LIMIT, Reason.DAILY_VALUE_LIMIT);
+        WarmUpCluster cluster = new WarmUpCluster(configuration);
+        try (WarmUpTraffic traffic = new WarmUpTraffic(configuration)) {
+            cluster.startNodes(new SystemTimeSource(), WarmUp.Round.STEADY);
+            traffic.openSessions(cluster::getClientAddresses);
+
+            assertThat(traffic.tryEnableControls()).isTrue();
+            while (traffic.getReportCount() < WarmUp.MIN_REPORTS_PER_ROUND
+                    && !traffic.getReasons().containsAll(expected)) {
+                traffic.sendRequests(Duration.ofMillis(100));
+            }
+
+            assertThat(traffic.getReasons()).containsAll(expected);
+        } finally {
+            cluster.stopNodes();
+        }
     }
 
     @Test
