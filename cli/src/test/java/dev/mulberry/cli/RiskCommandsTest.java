@@ -98,6 +98,30 @@ class RiskCommandsTest {
         assertThat(runAs("auditor", "firms limit Acme --max-daily-value 0")).contains("NOT_PERMITTED");
     }
 
+    @Test
+    void commandsStateThatTheLimitOmitsTheFirmsPostings() throws IOException {
+        String notice = "does not count or limit the postings of the dealer accounts of Broker";
+        commands.runSuccessfully("accounts load " + writeBrokerAccount("broker-trader", "trader"));
+        assertThat(commands.runSuccessfully("firms limit Broker --max-daily-value 100"))
+                .contains("for the fills of its orders")
+                .doesNotContain(notice);
+        assertThat(runAs("auditor", "firms list")).doesNotContain(notice);
+
+        assertThat(commands.runSuccessfully("accounts load " + writeBrokerAccount("broker-dealer", "dealer")))
+                .contains(notice);
+        assertThat(commands.runSuccessfully("firms limit Broker --max-daily-value 200"))
+                .contains(notice);
+        assertThat(runAs("auditor", "firms list")).contains(notice);
+
+        assertThat(commands.runSuccessfully("firms limit Broker --max-daily-value 0"))
+                .doesNotContain(notice);
+        assertThat(runAs("auditor", "firms list")).doesNotContain(notice);
+    }
+
+    private static Path writeBrokerAccount(String name, String role) throws IOException {
+        return writeFile("account,role,secret,firm\n%s,%s,%s,Broker\n".formatted(name, role, SECRET));
+    }
+
     private static String runAs(String account, String commandLine) {
         ClusterCommands.Result result = commands.runCommand(
                 commandLine + " --account " + account + " --secret-file " + directory.resolve("secret"));

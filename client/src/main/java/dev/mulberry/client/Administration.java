@@ -137,7 +137,8 @@ public final class Administration {
                 formatLimit(suspendAfterMillis));
     }
 
-    /** Limits the value that the orders of {@code firm} fill in one day, at all sites together. 0 removes the limit. */
+    /** Limits the value that the orders of {@code firm} fill in one day, at all sites together. 0 removes the limit. The fills of its
+     * postings are neither counted nor limited. */
     public CompletableFuture<String> limitFirm(String firm, long maxDailyValue) {
         return runNewCommand("firms.limit", List.of(List.of(firm, Long.toString(maxDailyValue))));
     }

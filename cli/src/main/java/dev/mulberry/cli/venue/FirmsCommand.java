@@ -34,6 +34,13 @@ public final class FirmsCommand {
             Table table = new Table(columns.toArray(String[]::new));
             page.firms().forEach(firm -> table.addRow(formatFirm(page, firm)));
             printTable(table);
+            List<String> firmsWithDealers = page.firms().stream()
+                    .filter(firm -> firm.maxDailyValue() != 0 && firm.dealerCount() > 0)
+                    .map(FirmPage.Row::name)
+                    .toList();
+            if (!firmsWithDealers.isEmpty()) {
+                printNote("Note: " + FirmPage.describeUncountedPostings(firmsWithDealers) + ".");
+            }
             for (String site : page.siteNames()) {
                 if (page.firms().stream()
                         .anyMatch(firm ->
@@ -70,7 +77,10 @@ public final class FirmsCommand {
 
     @Command(
             name = "limit",
-            description = "Limit the value that a firm's orders fill in one day, at all sites together.")
+            description = {
+                "Limit the value that a firm's orders fill in one day, at all sites together.",
+                "The fills of its dealers' postings are neither counted nor limited; see quote-protection."
+            })
     static final class LimitCommand extends ChangeCommand {
         @Parameters(paramLabel = "FIRM", description = "The firm's name, as in the accounts file.")
         private String name = "";
@@ -79,7 +89,8 @@ public final class FirmsCommand {
                 names = "--max-daily-value",
                 required = true,
                 paramLabel = "N",
-                description = "The sum of buys and sells, in whole units of the currency. 0 removes the limit.")
+                description =
+                        "The sum of the orders' buys and sells, in whole units of the currency. 0 removes the limit.")
         private long maxDailyValue;
 
         @Override

@@ -15,6 +15,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /** The operator commands for accounts. */
@@ -65,6 +67,7 @@ final class AccountCommands {
         ReferenceData data = changes.getData();
         Map<String, Account> accountsByName = new LinkedHashMap<>();
         FirmAssigner firms = new FirmAssigner(data.getFirms());
+        SortedSet<String> limitedDealerFirms = new TreeSet<>();
         int createdCount = 0;
         for (Arguments row : rows) {
             String name = row.parseArgument(0, "account", Account::requireValidName);
@@ -91,6 +94,10 @@ final class AccountCommands {
             if (!limited.equals(account)) {
                 requireEditable(name);
             }
+            if (role == AccountRole.DEALER
+                    && data.getDailyLimit(limited.firm().id()).active()) {
+                limitedDealerFirms.add(limited.firm().name());
+            }
             if (accountsByName.put(name, limited) != null) {
                 throw new CommandException("account " + name + " is listed twice");
             }
@@ -98,7 +105,8 @@ final class AccountCommands {
         changes.defineAccounts(List.copyOf(accountsByName.values()));
         return "created " + createdCount + " accounts; " + (rows.size() - createdCount)
                 + " existed and keep their secrets"
-                + (firms.countNewFirms() == 0 ? "" : "; created " + firms.countNewFirms() + " firms");
+                + (firms.countNewFirms() == 0 ? "" : "; created " + firms.countNewFirms() + " firms")
+                + FirmLimitCommand.describeUncountedPostings(limitedDealerFirms);
     }
 
     private static String limitAccount(List<Arguments> rows, ChangeSet changes) {

@@ -5,12 +5,15 @@ import dev.mulberry.node.control.OperatorCommand.Scope;
 import dev.mulberry.node.control.codec.DefineDailyLimitsEncoder;
 import dev.mulberry.node.reference.Firm;
 import dev.mulberry.node.reference.ReferenceData;
+import dev.mulberry.node.risk.FirmPage;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Values;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
 /** The operator command {@code firms.limit}, whose rows are a firm's name and its maximum daily value. */
 final class FirmLimitCommand {
@@ -25,6 +28,11 @@ final class FirmLimitCommand {
         });
     }
 
+    /** Returns the end of a command's summary that names the limited firms with a dealer account, or an empty text for none. */
+    static String describeUncountedPostings(SortedSet<String> firmNames) {
+        return firmNames.isEmpty() ? "" : "; " + FirmPage.describeUncountedPostings(firmNames);
+    }
+
     private static String limitFirms(List<Arguments> rows, ChangeSet changes) {
         if (rows.size() > MAX_ROW_COUNT) {
             throw new CommandException("one command sets at most " + MAX_ROW_COUNT + " limits, not " + rows.size());
@@ -32,6 +40,7 @@ final class FirmLimitCommand {
         ReferenceData data = changes.getData();
         Map<Integer, Long> changedValues = new LinkedHashMap<>();
         String summary = "";
+        SortedSet<String> firmsWithDealers = new TreeSet<>();
         for (Arguments row : rows) {
             Firm firm = data.getFirms().findFirm(row.getText(0));
             if (firm == null || firm.isNone()) {
@@ -45,8 +54,11 @@ final class FirmLimitCommand {
             }
             summary = maxValue == 0
                     ? firm.name() + " has no daily value limit"
-                    : firm.name() + " has max_daily_value " + maxValue
-                            + (previousValue == 0 ? "; fills count from now on" : "");
+                    : firm.name() + " has max_daily_value " + maxValue + " for the fills of its orders"
+                            + (previousValue == 0 ? ", which count from now on" : "");
+            if (maxValue != 0 && data.getFirms().countAccounts(firm, AccountRole.DEALER) > 0) {
+                firmsWithDealers.add(firm.name());
+            }
         }
         if (!changedValues.isEmpty()) {
             DefineDailyLimitsEncoder encoder = changes.beginChange(new DefineDailyLimitsEncoder());
@@ -55,7 +67,8 @@ final class FirmLimitCommand {
                     (firmId, maxValue) -> firms.next().firmId(firmId).maxValue(maxValue));
             changes.endChange(encoder);
         }
-        return rows.size() == 1 ? summary : "changed the daily value limits of " + changedValues.size() + " firms";
+        return (rows.size() == 1 ? summary : "changed the daily value limits of " + changedValues.size() + " firms")
+                + describeUncountedPostings(firmsWithDealers);
     }
 
     private static long parseMaxValue(Arguments row, Firm firm, ReferenceData data) {
@@ -64,9 +77,7 @@ final class FirmLimitCommand {
         if (maxValue < 0) {
             throw new CommandException(name + " is missing");
         }
-        if (maxValue != 0
-                && data.getFirms().getAccounts(firm).stream()
-                        .noneMatch(account -> account.role() == AccountRole.TRADER)) {
+        if (maxValue != 0 && data.getFirms().countAccounts(firm, AccountRole.TRADER) == 0) {
             throw new CommandException(
                     "firm " + firm.name() + " has no trader account, and the daily value limit counts"
                             + " only the fills of orders; quote protection limits those of a dealer's postings");

@@ -2,6 +2,7 @@ package dev.mulberry.node.reference;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.mulberry.protocol.AccountRole;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -71,6 +72,12 @@ public final class Firms {
 
     public int countAccounts(Firm firm) {
         return getAccountIds(firm).length;
+    }
+
+    public int countAccounts(Firm firm, AccountRole role) {
+        return (int) Arrays.stream(getAccountIds(firm))
+                .filter(id -> accounts.get(id).role() == role)
+                .count();
     }
 
     /** Returns the table of {@code allAccounts}, which differ from this one's by {@code changedAccounts}. New firms must continue the existing ids. */

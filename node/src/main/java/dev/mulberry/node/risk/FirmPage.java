@@ -2,10 +2,12 @@ package dev.mulberry.node.risk;
 
 import dev.mulberry.node.control.ControlJson;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * One result of the {@code firms.list} command.
@@ -15,6 +17,8 @@ import java.util.function.UnaryOperator;
  * @param firmCount the number of firms on all pages
  */
 public record FirmPage(String date, String timeZone, List<String> siteNames, int firmCount, List<Row> firms) {
+    private static final int MAX_NAMED_FIRM_COUNT = 10;
+
     /**
      * One site's part.
      *
@@ -26,10 +30,16 @@ public record FirmPage(String date, String timeZone, List<String> siteNames, int
     /**
      * One firm.
      *
+     * @param dealerCount how many of its accounts are dealers, whose fills no limit counts
      * @param maxDailyValue 0 for no limit
      * @param usageBySite lacks a site of which a shard's leader did not answer, and is empty for a firm without a limit
      */
-    public record Row(String name, int accountCount, long maxDailyValue, SortedMap<String, SiteUsage> usageBySite) {
+    public record Row(
+            String name,
+            int accountCount,
+            int dealerCount,
+            long maxDailyValue,
+            SortedMap<String, SiteUsage> usageBySite) {
         public long sumUsed() {
             return usageBySite.values().stream().mapToLong(SiteUsage::used).sum();
         }
@@ -41,6 +51,15 @@ public record FirmPage(String date, String timeZone, List<String> siteNames, int
                     ? OptionalLong.of(Math.max(0, maxDailyValue - sumUsed()))
                     : OptionalLong.empty();
         }
+    }
+
+    /** Returns the notice for the limited firms in {@code firmNames}, each of which has a dealer account. */
+    public static String describeUncountedPostings(Collection<String> firmNames) {
+        int omittedCount = firmNames.size() - MAX_NAMED_FIRM_COUNT;
+        return "the daily value limit does not count or limit the postings of the dealer accounts of "
+                + firmNames.stream().limit(MAX_NAMED_FIRM_COUNT).collect(Collectors.joining(", "))
+                + (omittedCount > 0 ? " and " + omittedCount + " more firms" : "")
+                + "; a dealer sets its own quote protection";
     }
 
     /** Returns all pages as one. {@code command} maps the command's argument to its JSON result. */

@@ -18,6 +18,7 @@ import dev.mulberry.node.runtime.LoopService;
 import dev.mulberry.node.runtime.MessageHeaders;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Reason;
 import java.time.Duration;
 import java.time.Instant;
@@ -213,6 +214,11 @@ public final class UsageSurvey implements LoopService {
                                             .sum()),
                             usages.stream().anyMatch(NodeUsage::replacementDay))));
         }
-        return new FirmPage.Row(firm.name(), data.getFirms().countAccounts(firm), maxValue, usageBySite);
+        return new FirmPage.Row(
+                firm.name(),
+                data.getFirms().countAccounts(firm),
+                data.getFirms().countAccounts(firm, AccountRole.DEALER),
+                maxValue,
+                usageBySite);
     }
 }
