@@ -29,13 +29,15 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(100);
 
     private final ClusterConfiguration configuration;
+    private final PortReservation ports;
     private final Map<Integer, NodeProcess> processesByNodeId = new LinkedHashMap<>();
     private final List<LinkEmulator> emulators = new ArrayList<>();
     private final Set<LinkDirection> cutDirections = new HashSet<>();
     private final List<String> earlierFailures = new CopyOnWriteArrayList<>();
 
-    private LocalCluster(ClusterConfiguration configuration, LocalClusterOptions options) {
+    private LocalCluster(ClusterConfiguration configuration, PortReservation ports, LocalClusterOptions options) {
         this.configuration = configuration;
+        this.ports = ports;
         for (NodeConfiguration node : configuration.nodes()) {
             processesByNodeId.put(node.nodeId(), new NodeProcess(configuration, node, options));
         }
@@ -48,10 +50,7 @@ public final class LocalCluster implements AutoCloseable {
      */
     public static LocalCluster start(LocalClusterOptions options) throws IOException {
         boolean isNew = !Files.exists(options.directory().resolve("data"));
-        ClusterConfiguration configuration = isNew
-                ? LocalClusterFile.writeFiles(options)
-                : ClusterConfiguration.read(options.directory().resolve(ClusterConfiguration.FILE_NAME));
-        LocalCluster cluster = new LocalCluster(configuration, options);
+        LocalCluster cluster = createCluster(options, isNew);
         try {
             cluster.startEmulators(options.roundTrip().dividedBy(2));
             for (NodeProcess process : cluster.processesByNodeId.values()) {
@@ -148,6 +147,7 @@ public final class LocalCluster implements AutoCloseable {
     public void close() {
         killNodes();
         emulators.forEach(LinkEmulator::close);
+        ports.close();
     }
 
     /** Kills all nodes at once, and waits for them to exit. */
@@ -157,6 +157,22 @@ public final class LocalCluster implements AutoCloseable {
                 process.getFailure().ifPresent(earlierFailures::add);
                 executor.execute(process::killProcess);
             }
+        }
+    }
+
+    private static LocalCluster createCluster(LocalClusterOptions options, boolean isNew) throws IOException {
+        PortReservation ports = new PortReservation();
+        try {
+            ClusterConfiguration configuration = isNew
+                    ? LocalClusterFile.writeFiles(options, ports)
+                    : ClusterConfiguration.read(options.directory().resolve(ClusterConfiguration.FILE_NAME));
+            for (NodeConfiguration node : configuration.nodes()) {
+                ports.reserveNodePorts(node.addresses());
+            }
+            return new LocalCluster(configuration, ports, options);
+        } catch (IOException | RuntimeException e) {
+            ports.close();
+            throw e;
         }
     }
 

@@ -9,27 +9,18 @@ import dev.mulberry.server.continuity.RuntimeDirectory;
 import dev.mulberry.server.tls.ClusterCredentials;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 
 /** Writes the cluster file and credentials of a local cluster, with nodes sized to share this machine. */
 final class LocalClusterFile {
-    private static final String HOST = "127.0.0.1";
+    static final String HOST = "127.0.0.1";
 
     /** The client, peer and metrics ports, and one emulator port for each other site. */
     private static final int PORTS_PER_NODE = 5;
-
-    // Ports are picked below the ephemeral range, where no outgoing connection can take one while its node is down.
-    private static final int MIN_PORT = 21_000;
-    private static final int MAX_PORT = 32_000;
 
     /** More loops make smaller batches and slow each other down; see journal/measurements/one-site-throughput.md. */
     private static final int MAX_CORES_PER_NODE = 5;
@@ -45,12 +36,16 @@ final class LocalClusterFile {
                 node.runtimeDirectory().orElse(cluster.file().resolveSibling(RUNTIME_DIRECTORY_NAME)));
     }
 
-    static ClusterConfiguration writeFiles(LocalClusterOptions options) throws IOException {
-        ClusterConfiguration configuration = writeClusterFile(options, Map.of());
+    static ClusterConfiguration writeFiles(LocalClusterOptions options, PortReservation ports) throws IOException {
+        int basePort = options.basePort() != 0
+                ? options.basePort()
+                : ports.reserveFreeRange(options.getNodeIds().size() * PORTS_PER_NODE);
+        ClusterConfiguration configuration = writeClusterFile(options, basePort, Map.of());
         if (options.generatorCpuCount() > 0) {
             // The number of loops is known only once the settings have been read.
             configuration = writeClusterFile(
                     options,
+                    basePort,
                     CpuLayout.assignCpus(
                             configuration.nodes(), CpuLayout.getUsableCpus(), options.generatorCpuCount()));
         }
@@ -59,7 +54,7 @@ final class LocalClusterFile {
     }
 
     private static ClusterConfiguration writeClusterFile(
-            LocalClusterOptions options, Map<Integer, List<Integer>> cpusByNodeId) throws IOException {
+            LocalClusterOptions options, int basePort, Map<Integer, List<Integer>> cpusByNodeId) throws IOException {
         StringBuilder text = new StringBuilder("""
                 [cluster]
                 shard_count = %s
@@ -68,8 +63,7 @@ final class LocalClusterFile {
                 [defaults]
                 """.formatted(options.shardCount(), options.replicaCount()));
         computeDefaults(options).forEach((key, value) -> text.append(key + " = " + value + "\n"));
-        int portCount = options.getNodeIds().size() * PORTS_PER_NODE;
-        int port = options.basePort() != 0 ? options.basePort() : findFreePorts(portCount);
+        int port = basePort;
         for (int nodeId : options.getNodeIds()) {
             text.append(formatNode(nodeId, port, options.siteCount()));
             List<Integer> cpus = cpusByNodeId.get(nodeId);
@@ -125,23 +119,5 @@ final class LocalClusterFile {
             }
         }
         return text.toString();
-    }
-
-    static int findFreePorts(int portCount) throws IOException {
-        return ThreadLocalRandom.current()
-                .ints(100, MIN_PORT, MAX_PORT - portCount)
-                .filter(first -> IntStream.range(first, first + portCount).allMatch(LocalClusterFile::isPortFree))
-                .findFirst()
-                .orElseThrow(() -> new IOException(
-                        "found no " + portCount + " consecutive free ports from " + MIN_PORT + " to " + MAX_PORT));
-    }
-
-    private static boolean isPortFree(int port) {
-        try (ServerSocket socket = new ServerSocket()) {
-            socket.bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), port));
-            return true;
-        } catch (IOException _) {
-            return false;
-        }
     }
 }

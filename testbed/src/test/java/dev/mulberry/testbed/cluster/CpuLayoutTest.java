@@ -14,10 +14,15 @@ import org.junit.jupiter.api.io.TempDir;
 class CpuLayoutTest {
     @Test
     void dedicatesCpusOnlyIfEveryLoopCanHaveOne(@TempDir Path directory) throws IOException {
-        List<NodeConfiguration> nodes = LocalClusterFile.writeFiles(LocalClusterOptions.builder(directory)
-                        .nodeSetting("cores", "3")
-                        .build())
-                .nodes();
+        List<NodeConfiguration> nodes;
+        try (PortReservation ports = new PortReservation()) {
+            nodes = LocalClusterFile.writeFiles(
+                            LocalClusterOptions.builder(directory)
+                                    .nodeSetting("cores", "3")
+                                    .build(),
+                            ports)
+                    .nodes();
+        }
 
         Collection<List<Integer>> assignments =
                 CpuLayout.assignCpus(nodes, listCpus(0, 32), 8).values();

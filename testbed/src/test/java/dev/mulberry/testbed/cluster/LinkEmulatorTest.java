@@ -24,6 +24,7 @@ class LinkEmulatorTest {
     private static final Duration DELAY = Duration.ofMillis(20);
     private static final LinkDirection CLIENT_TO_SERVER = new LinkDirection(0, 1);
 
+    private final PortReservation ports = new PortReservation();
     private ServerSocket listener;
     private LinkEmulator emulator;
     private Socket client;
@@ -33,7 +34,7 @@ class LinkEmulatorTest {
     void connectThroughEmulator() throws IOException {
         InetAddress loopback = InetAddress.getLoopbackAddress();
         listener = new ServerSocket(0, 1, loopback);
-        int port = LocalClusterFile.findFreePorts(1);
+        int port = ports.reserveFreeRange(1);
         LinkEmulator.Route route = new LinkEmulator.Route(
                 CLIENT_TO_SERVER,
                 new InetSocketAddress(loopback, port),
@@ -51,6 +52,7 @@ class LinkEmulatorTest {
         client.close();
         server.close();
         listener.close();
+        ports.close();
     }
 
     @Test
