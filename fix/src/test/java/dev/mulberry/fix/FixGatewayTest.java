@@ -345,8 +345,11 @@ class FixGatewayTest extends SharedVenueFixture {
         dealer.sendMessage("S", "117=quote|1=BOOK|133=99|135=900|" + bond);
         dealer.sendMessage("H", "11=offer|54=2|" + bond);
         dealer.expectMessage("150=I");
-        venue.crashAndRestartGateway(0, 0);
+        // The crash begins here. A logon withdraws a quote that has not run, so it waits until this one is live.
+        venue.getContext(0).commit().getTermination().cancel(false);
         applyFault("resume", "a1");
+        venue.awaitOffer(0, bond, "99");
+        venue.crashAndRestartGateway(0, 0);
 
         dealer.logOn(venue.openSocket(0), PASSWORD_FIELD).expectMessage("35=A");
 
