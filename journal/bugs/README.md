@@ -113,6 +113,7 @@
 - [A firm's name could put a formula into a trade export](commands/formula-after-semicolon-in-firm.md)
 - [Commands resolved host names once](commands/host-names-resolved-once.md)
 - [`accounts load` set limits on the account `operator`](commands/load-limits-initial-operator.md)
+- [Two local clusters could pick the same ports](commands/local-clusters-pick-one-port.md)
 - [Numbers, headers, prices and dates in their usual forms were refused](commands/ordinary-input-was-refused.md)
 - [`mulberry cancel` exited with 0 before the cancel was final](commands/pending-cancel-exit-code.md)
 - [After a restore, `firms list` showed the whole limit as remaining](commands/remaining-limit-after-restore.md)
@@ -184,6 +185,7 @@
 - [A slow FIX reader kept the relay of its mass cancel from being stored](fix/relay-time-waits-for-slow-reader.md)
 - [A mass cancel that was accepted through the relay ran again](fix/relayed-mass-cancel-runs-again.md)
 - [A restored FIX gateway could place an order that had been rejected](fix/restore-resends-refused-order.md)
+- [A slow logon disabled cancel-on-disconnect for a client that kept failing](fix/slow-logon-disables-cancel-on-disconnect.md)
 
 ## links
 

@@ -68,6 +68,8 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     private @Nullable SessionLayer session;
     private @Nullable ApplicationRouter router;
     private @Nullable DisconnectTimer disconnectTimer;
+    private long venueLogonNanos;
+    private boolean stopsVenueTimer;
     private int ageSeconds;
     private boolean logoutRequested;
 
@@ -178,6 +180,11 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
         }
         if (disconnectTimer != null) {
             disconnectTimer.recordDisconnect(System.nanoTime());
+        } else if (bridge != null && stopsVenueTimer) {
+            SessionId id = Objects.requireNonNull(logon).getSessionId();
+            bridge.runIfAuthenticated(() -> runUnlessLoggedOnAgain(() -> context.peekSessionState(id)
+                    .disconnectTimer()
+                    .recordAbortedLogon(venueLogonNanos, System.nanoTime())));
         }
         queues.close();
         memory.close();
@@ -262,10 +269,15 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
             return;
         }
         SessionState state = context.peekSessionState(request.getSessionId());
+        // A Logon that will be refused must neither start nor postpone a cancel-on-disconnect.
+        stopsVenueTimer = !request.getSessionId().dropCopy()
+                && !request.getCancelOnDisconnect().isZero()
+                && request.findSequenceError(state.messages()) == null;
+        venueLogonNanos = System.nanoTime();
         VenueBridge created = new VenueBridge(
                 context.client(),
                 context.settings().siteAddresses(),
-                createVenueOptions(request, state),
+                createVenueOptions(request),
                 !request.getCancelOnDisconnect().isZero(),
                 state.cursor().readResumePoint(),
                 queues.getReportSteps(),
@@ -274,17 +286,14 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
         created.getVenueSession().thenAccept(venueSession::complete);
     }
 
-    private static SessionOptions createVenueOptions(LogonRequest request, SessionState state) {
+    private SessionOptions createVenueOptions(LogonRequest request) {
         SessionOptions options = SessionOptions.of(request.getSessionId().account(), request.getPassword())
                 .withConnectTimeout(VENUE_CONNECT_TIMEOUT)
                 .withReportWindow(REPORT_WINDOW_BYTES);
         if (request.getSessionId().dropCopy()) {
             return options.withDropCopy();
         }
-        // A Logon that will be refused must neither start nor postpone a cancel-on-disconnect.
-        return request.getCancelOnDisconnect().isZero() || request.findSequenceError(state.messages()) != null
-                ? options
-                : options.withCancelOnDisconnect(request.getCancelOnDisconnect());
+        return stopsVenueTimer ? options.withCancelOnDisconnect(request.getCancelOnDisconnect()) : options;
     }
 
     private PagedTask completeLogon() {
@@ -344,7 +353,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
                 layer::sendMessage);
         PagedTask resumption = venueBridge.start(state.cursor(), orders, bookFeeds::onReport);
         // In this step, because the connection may end before the next. The resumption skips later requests.
-        if (state.disconnectTimer().recordLogon(System.nanoTime())) {
+        if (state.disconnectTimer().recordLogon(venueLogonNanos, System.nanoTime())) {
             runCancelOnDisconnect();
         }
         return resumption.andThen(PagedTask.of(() -> requestsResumed.complete(true)));

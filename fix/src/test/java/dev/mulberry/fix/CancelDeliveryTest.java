@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.fix.message.FixText;
 import dev.mulberry.protocol.AccountRole;
+import dev.mulberry.testbed.cluster.Fault;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
@@ -112,10 +114,47 @@ class CancelDeliveryTest extends SharedVenueFixture {
                     dealer.logOn(venue.openSocketToPort(port), PASSWORD_FIELD);
                     continue;
                 }
-                dealer.sendMessage("0", "43=Y|122=20990101-00:00:00");
-                while (!dealer.receiveMessage().contains("|35=5|")) {}
+                provokeLogout(dealer);
                 dealer.logOn(venue.openSocketToPort(port), PASSWORD_FIELD).expectMessage("35=A");
             }
         }
+    }
+
+    @Test
+    @Timeout(60)
+    void cancelOnDisconnectRunsForAFailingClientAfterASlowLogon() throws Exception {
+        String bond = venue.addInstrument();
+        try (FixGateway gateway = venue.startGateway(GUARDED_GATEWAY, 0, Duration.ofSeconds(3));
+                FixClient dealer = new FixClient(venue.addAccount(AccountRole.DEALER), "")) {
+            int port = gateway.getListenAddress().getPort();
+            dealer.logOn(venue.openSocketToPort(port), PASSWORD_FIELD).expectMessage("35=A");
+            dealer.sendRequest("D", "11=offer|54=2|40=2|44=100|38=900|" + bond);
+            dealer.expectMessage("150=0");
+            provokeLogout(dealer);
+
+            // The logon at the venue stops its timer, and the gateway handles that logon 6 s later.
+            venue.getCluster().applyFault(Fault.parse("pause", "a1", ""));
+            dealer.logOn(venue.openSocketToPort(port), PASSWORD_FIELD);
+            Thread.sleep(500);
+            gateway.getContext()
+                    .eventLoop()
+                    .submit(() -> {
+                        venue.getCluster().applyFault(Fault.parse("resume", "a1", ""));
+                        Thread.sleep(6_000);
+                        return true;
+                    })
+                    .get();
+            dealer.expectMessage("35=A");
+
+            while (venue.sumOffers(0, bond) > 0) {
+                provokeLogout(dealer);
+                dealer.logOn(venue.openSocketToPort(port), PASSWORD_FIELD).expectMessage("35=A");
+            }
+        }
+    }
+
+    private static void provokeLogout(FixClient client) throws IOException {
+        client.sendMessage("0", "43=Y|122=20990101-00:00:00");
+        while (!client.receiveMessage().contains("|35=5|")) {}
     }
 }

@@ -124,6 +124,11 @@ public final class VenueBridge implements SessionListener {
                 session.getExecutor());
     }
 
+    /** Runs {@code action} on any thread if the venue accepts the logon, even if its report streams never start. */
+    public void runIfAuthenticated(Runnable action) {
+        var _ = connectedSession.thenRun(action);
+    }
+
     public void close() {
         var _ = connectedSession.thenAccept(Session::close);
     }

@@ -33,15 +33,24 @@ public final class DisconnectTimer {
         delayNanos = delay.toNanos();
     }
 
-    /** Returns whether the caller must cancel all that the account has. */
-    public boolean recordLogon(long nowNanos) {
+    /**
+     * Returns whether the caller must cancel all that the account has.
+     *
+     * @param venueLogonNanos when the connection began its logon at the venue, which stopped the venue's timer
+     */
+    public boolean recordLogon(long venueLogonNanos, long nowNanos) {
         logonNanos = nowNanos;
+        recordVenueLogon(venueLogonNanos);
         if (state == State.WORKING) {
             beginInterruption(nowNanos);
-        } else if (nowNanos - disconnectNanos > delayNanos + VENUE_TIMER_MARGIN.toNanos()) {
-            state = State.EXPIRED;
         }
         return state == State.FAILING && tryExpire(nowNanos);
+    }
+
+    /** Records a connection that has restarted the venue's timer, but has ended without {@link #recordLogon}. */
+    public void recordAbortedLogon(long venueLogonNanos, long nowNanos) {
+        recordVenueLogon(venueLogonNanos);
+        disconnectNanos = nowNanos;
     }
 
     /** Records that the connection has processed a message that follows its Logon. */
@@ -67,6 +76,12 @@ public final class DisconnectTimer {
             beginInterruption(nowNanos);
         } else if (state == State.INTERRUPTED) {
             state = State.FAILING;
+        }
+    }
+
+    private void recordVenueLogon(long venueLogonNanos) {
+        if (state != State.WORKING && venueLogonNanos - disconnectNanos > delayNanos + VENUE_TIMER_MARGIN.toNanos()) {
+            state = State.EXPIRED;
         }
     }
 

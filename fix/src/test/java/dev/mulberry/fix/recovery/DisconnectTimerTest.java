@@ -67,6 +67,27 @@ class DisconnectTimerTest {
     }
 
     @Test
+    void expiresAlthoughAbortedLogonsHaveRestartedTheVenuesTimer() {
+        runWorkingConnection(0, 10);
+        runConnection(11, 11, /* gapOpen= */ false);
+        for (int second = 12; second < 30; second++) {
+            timer.recordAbortedLogon(SECONDS.toNanos(second), SECONDS.toNanos(second));
+        }
+        runConnection(30, 30, /* gapOpen= */ false);
+
+        assertThat(expirySeconds).containsExactly(30);
+    }
+
+    @Test
+    void anAbortedLogonDoesNotRepeatTheVenuesOwnCancel() {
+        runWorkingConnection(0, 10);
+        timer.recordAbortedLogon(SECONDS.toNanos(99), SECONDS.toNanos(99));
+        runConnection(100, 110, /* gapOpen= */ true);
+
+        assertThat(expirySeconds).isEmpty();
+    }
+
+    @Test
     void neverExpiresWithoutADelay() {
         timer = new DisconnectTimer(Duration.ZERO);
         runConnection(0, 10, /* gapOpen= */ true);
@@ -76,14 +97,14 @@ class DisconnectTimerTest {
     }
 
     private void runWorkingConnection(int logonSecond, int disconnectSecond) {
-        recordIfExpired(timer.recordLogon(SECONDS.toNanos(logonSecond)), logonSecond);
+        recordIfExpired(timer.recordLogon(SECONDS.toNanos(logonSecond), SECONDS.toNanos(logonSecond)), logonSecond);
         timer.recordProgress();
         timer.recordDisconnect(SECONDS.toNanos(disconnectSecond));
     }
 
     /** No message follows the Logon. */
     private void runConnection(int logonSecond, int disconnectSecond, boolean gapOpen) {
-        recordIfExpired(timer.recordLogon(SECONDS.toNanos(logonSecond)), logonSecond);
+        recordIfExpired(timer.recordLogon(SECONDS.toNanos(logonSecond), SECONDS.toNanos(logonSecond)), logonSecond);
         for (int second = logonSecond + 1; second <= disconnectSecond; second++) {
             recordIfExpired(timer.pollExpiry(SECONDS.toNanos(second), gapOpen), second);
         }
