@@ -243,6 +243,7 @@
 - [Old disks that counted as verified](nodes/old-disks-counted-as-verified.md)
 - [Hung disks and expired certificates fired no critical alert](nodes/outage-without-critical-alert.md)
 - [A default Debian hosts file kept a site from starting](nodes/own-name-resolves-to-loopback.md)
+- [Two recoveries still grow with the age of the venue](nodes/recovery-grows-with-history.md)
 - [A refused JVM option made systemd restart a node indefinitely](nodes/refused-jvm-option-restarts-node.md)
 - [A replaced host that booted again lost accepted fills](nodes/replaced-host-returns.md)
 - [A follower's hung disk exhausted its leader's heap](nodes/retained-entries-exhaust-heap.md)
