@@ -23,6 +23,7 @@ The snapshot download had the first fault too. With a chunk that takes twice the
 | **The requester names the window: one page after a timeout, and one more with each stored page** | Chosen. It carries over from range to range |
 | **A timeout that doubles during silence, and is at least twice the last page's delay** | Chosen, for snapshots too. A duplicate restarts the timer, because the answer may be queued behind it |
 | **A source refuses at once, and names the end of its gap** | Chosen. The requester splits its own gap there. A refusal reads no file |
+| **A window for snapshots too** | Chosen. At one chunk per round trip, seed 41002395 spent 12 of its 20 s on two downloads from another site |
 | Ask one source for all ranges before the next source | Would fetch an old range from a peer before the newest one from another site |
 | Followers ask each other first | Not built: they fetch in step, so each would refuse the other |
 
@@ -37,6 +38,7 @@ The limit of archive requests counts a peer once per round, or one that refuses 
 |---|---|---|
 | Pages sent but not stored after 20 s at 500 B/s, and at 2,000 B/s | 282, 548 | At most 16 |
 | A snapshot at 1,500 B/s | Not installed in 20 s | Installed |
+| A snapshot of 15 chunks from another site | One round trip per chunk | 3 round trips |
 | Pages beyond the ranges on a healthy link | Some | 0 |
 | A replacement's nodes after the loss of its leader | A second without a page | Pages in every second |
 | Its followers, 1.5 s after the leader has the history | Gaps, also with every other change | Complete |

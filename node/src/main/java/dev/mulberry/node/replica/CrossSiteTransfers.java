@@ -4,14 +4,11 @@ import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.storage.snapshot.SnapshotStore;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader of a shard at a replacement site fetches from the other sites' leaders: one snapshot, and the history before it. */
 public final class CrossSiteTransfers implements CrossSiteDownloads {
-    static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
-
     private final Replica replica;
     private final ReplicaHost host;
     private final SnapshotFile snapshotFile;
@@ -45,7 +42,7 @@ public final class CrossSiteTransfers implements CrossSiteDownloads {
                 replica,
                 snapshotFile,
                 nodeId,
-                RETRY_NANOS,
+                CongestionControl.Link.CROSS_SITE,
                 last -> snapshotFile.readIncomingState(stateReader, result -> {
                     if (downloadNumber == downloadCount) {
                         callback.accept(result.map(

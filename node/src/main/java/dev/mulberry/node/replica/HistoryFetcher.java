@@ -1,5 +1,6 @@
 package dev.mulberry.node.replica;
 
+import dev.mulberry.node.replica.CongestionControl.Link;
 import dev.mulberry.node.replica.SourceRotation.Attempt;
 import dev.mulberry.node.replica.TransferMessage.HistoryRequest;
 import dev.mulberry.node.replica.TransferMessage.HistoryUnavailable;
@@ -11,25 +12,18 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Requests a replica's missing events, from one source at a time, and stays with a source that delivers.
- *
- * <p>The window starts at one page, grows by one with each stored page, and returns to one after a timeout. A repeated request therefore
- * adds one page to a congested link. See journal/decisions/history-fetch.md.
- */
+/** Requests a replica's missing events, from one source at a time, and stays with a source that delivers. */
 final class HistoryFetcher {
     /** A range may take days, so the more urgent ones that had no source are requested again at this interval. */
     private static final long MAX_ROUND_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    private static final int MAX_WINDOW_PAGE_COUNT = 8;
-
-    /** The round trip to another site limits the stream to this many pages in about 70 ms. */
-    static final int MAX_REMOTE_WINDOW_PAGE_COUNT = 16;
+    /** While every source refuses, rounds start at this interval. */
+    private static final long MIN_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final Replica replica;
     private final LogStartSurvey startSurvey;
     private final SourceRotation rotation = new SourceRotation();
-    private final TransferTimeout timeout = new TransferTimeout();
+    private final CongestionControl congestion = new CongestionControl();
 
     /** The last request, until it is answered or times out. */
     private @Nullable Attempt pendingAttempt;
@@ -38,7 +32,6 @@ final class HistoryFetcher {
     private @Nullable HistoryRange advancedRange;
 
     private int preferredSourceId = RaftGroup.NO_NODE;
-    private int windowPageCount = 1;
     private long roundCount;
     private long roundEndNanos = Long.MIN_VALUE;
     private long nextRoundNanos = Long.MIN_VALUE;
@@ -69,7 +62,7 @@ final class HistoryFetcher {
         if (pendingAttempt != null) {
             rotation.recordTimeout(pendingAttempt);
             pendingAttempt = null;
-            windowPageCount = 1;
+            congestion.onTimeout();
         }
         HistoryRange lastRange = advancedRange;
         advancedRange = null;
@@ -85,7 +78,7 @@ final class HistoryFetcher {
         if (attempt.isPresent()) {
             sendAttempt(attempt.get(), nowNanos);
         } else {
-            timeout.stopTimer();
+            congestion.stopTimer();
             requestDeadlineNanos = nextRoundNanos;
         }
     }
@@ -93,22 +86,21 @@ final class HistoryFetcher {
     /** Forgets the last request, when no event is missing any more. */
     void stopFetching() {
         onProgress();
-        timeout.stopTimer();
+        congestion.stopTimer();
     }
 
     void onStoredPage(int sourceId, long nowNanos) {
-        timeout.recordPage(nowNanos);
+        congestion.onStoredPage(nowNanos);
         rotation.recordPage(sourceId);
         preferredSourceId = sourceId;
-        windowPageCount = Math.min(windowPageCount + 1, MAX_REMOTE_WINDOW_PAGE_COUNT);
         onProgress();
     }
 
     /** Restarts the timer, because the answer to the last request may be queued behind this page. */
     void onDuplicatePage(int sourceId, long nowNanos) {
         if (pendingAttempt != null && pendingAttempt.sourceId() == sourceId) {
-            timeout.recordPage(nowNanos);
-            startTimer(sourceId, nowNanos);
+            congestion.onPage(nowNanos);
+            requestDeadlineNanos = congestion.startTimer(getLink(sourceId), nowNanos);
         }
     }
 
@@ -134,7 +126,7 @@ final class HistoryFetcher {
                 && pendingAttempt.range().origin() == origin) {
             rotation.recordRefusal(pendingAttempt);
             pendingAttempt = null;
-            timeout.stopTimer();
+            congestion.stopTimer();
             requestDeadlineNanos = Long.MIN_VALUE;
         }
     }
@@ -142,27 +134,22 @@ final class HistoryFetcher {
     private void startRound(List<HistoryRange> ranges, long nowNanos) {
         rotation.startRound(ranges);
         roundCount++;
-        nextRoundNanos = nowNanos + StateTransfers.RETRY_NANOS;
+        nextRoundNanos = nowNanos + MIN_ROUND_NANOS;
         roundEndNanos = nowNanos + MAX_ROUND_NANOS;
     }
 
     private void sendAttempt(Attempt attempt, long nowNanos) {
         int sourceId = attempt.sourceId();
+        Link link = getLink(sourceId);
         pendingAttempt = attempt;
-        startTimer(sourceId, nowNanos);
-        if (!isRemote(sourceId)) {
-            windowPageCount = Math.min(windowPageCount, MAX_WINDOW_PAGE_COUNT);
+        requestDeadlineNanos = congestion.startTimer(link, nowNanos);
+        if (link == Link.LOCAL) {
             startSurvey.recordRequest(sourceId, attempt.range());
         }
-        replica.sendTransferMessage(sourceId, new HistoryRequest(attempt.range(), windowPageCount));
+        replica.sendTransferMessage(sourceId, new HistoryRequest(attempt.range(), congestion.getWindowPageCount(link)));
     }
 
-    private void startTimer(int sourceId, long nowNanos) {
-        requestDeadlineNanos = timeout.startTimer(
-                isRemote(sourceId) ? CrossSiteTransfers.RETRY_NANOS : StateTransfers.RETRY_NANOS, nowNanos);
-    }
-
-    private boolean isRemote(int sourceId) {
-        return replica.getCrossSiteTransfers().getSourceIds().contains(sourceId);
+    private Link getLink(int sourceId) {
+        return replica.getCrossSiteTransfers().getSourceIds().contains(sourceId) ? Link.CROSS_SITE : Link.LOCAL;
     }
 }

@@ -61,7 +61,8 @@ final class HistorySender {
         } else {
             restartStream(range, /* includesArchive= */ false);
         }
-        windowPageCount = Math.clamp(request.windowPageCount(), 1, HistoryFetcher.MAX_REMOTE_WINDOW_PAGE_COUNT);
+        windowPageCount =
+                Math.clamp(request.windowPageCount(), 1, CongestionControl.Link.CROSS_SITE.maxWindowPageCount);
         if (range.fromIndex() == 1 && (getLog().isInGap(1) || getLog().getLastIndex() == 0)) {
             replica.sendTransferMessage(peerId, new HistoryMissing(origin, findGapEnd(1)));
         }

@@ -1,5 +1,6 @@
 package dev.mulberry.node.replica;
 
+import dev.mulberry.node.replica.CongestionControl.Link;
 import dev.mulberry.node.replica.TransferMessage.SnapshotData;
 import dev.mulberry.node.replica.TransferMessage.SnapshotOffer;
 import dev.mulberry.node.replica.TransferMessage.SnapshotRequest;
@@ -8,34 +9,43 @@ import dev.mulberry.storage.snapshot.SnapshotChunk;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** Pulls a newly written snapshot from one node into the replica's incoming file, one chunk at a time. */
+/** Pulls a newly written snapshot from one node into the replica's incoming file. It requests a window of chunks, and stores them in order. */
 final class SnapshotDownload {
     private static final long OFFER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final Replica replica;
     private final SnapshotFile file;
     private final int sourceId;
-    private final long retryNanos;
+    private final Link link;
     private final Consumer<SnapshotData> completionListener;
+    private final CongestionControl congestion = new CongestionControl();
 
-    private final TransferTimeout timeout = new TransferTimeout();
     private long minIndex;
+
+    /** These three come from the first chunk, and are valid while {@link #receivedBytes} is positive. */
     private long snapshotId;
-    private long fileOffset;
-    private long requestDeadlineNanos;
-    private boolean isWaitingForDisk;
+
+    private long totalBytes;
+    private int chunkBytes;
+
+    private long receivedBytes;
+
+    /** The number of chunks after {@link #receivedBytes} that have been requested. */
+    private int requestedChunkCount;
+
+    /** These chunks count against the window, so that a slow disk bounds the memory. */
+    private int unwrittenChunkCount;
+
+    private long requestDeadlineNanos = Loop.NO_DEADLINE;
+    private boolean isComplete;
 
     /** {@code completionListener} gets the last chunk once its write is submitted, and so may submit a read of the file. */
     SnapshotDownload(
-            Replica replica,
-            SnapshotFile file,
-            int sourceId,
-            long retryNanos,
-            Consumer<SnapshotData> completionListener) {
+            Replica replica, SnapshotFile file, int sourceId, Link link, Consumer<SnapshotData> completionListener) {
         this.replica = replica;
         this.file = file;
         this.sourceId = sourceId;
-        this.retryNanos = retryNanos;
+        this.link = link;
         this.completionListener = completionListener;
     }
 
@@ -44,52 +54,66 @@ final class SnapshotDownload {
     }
 
     void onMessage(int senderId, TransferMessage message, long nowNanos) {
-        if (isWaitingForDisk || senderId != sourceId) {
+        if (isComplete || senderId != sourceId) {
             return;
         }
         if (message instanceof SnapshotOffer(long offeredIndex)) {
             minIndex = offeredIndex;
-            timeout.stopTimer();
+            congestion.stopTimer();
             requestDeadlineNanos = nowNanos + OFFER_POLL_NANOS;
         } else if (message instanceof SnapshotData data) {
-            timeout.recordPage(nowNanos);
-            if (data.chunk().offset() == fileOffset) {
-                storeChunk(data);
-            } else if (nowNanos < requestDeadlineNanos) {
-                // The requested chunk may be queued behind this duplicate.
-                requestDeadlineNanos = timeout.startTimer(retryNanos, nowNanos);
+            // The next chunk may be queued behind a duplicate, so that restarts the timer too.
+            congestion.onPage(nowNanos);
+            requestDeadlineNanos = Loop.NO_DEADLINE;
+            if (data.chunk().offset() == receivedBytes) {
+                storeChunk(data, nowNanos);
             }
         }
     }
 
     long poll(long nowNanos) {
-        if (isWaitingForDisk) {
+        if (isComplete) {
             return Loop.NO_DEADLINE;
         }
         if (nowNanos >= requestDeadlineNanos) {
+            congestion.onTimeout();
+            requestedChunkCount = 0;
+            requestDeadlineNanos = Loop.NO_DEADLINE;
+        }
+        long remainingChunkCount = receivedBytes == 0 ? 1 : Math.ceilDiv(totalBytes - receivedBytes, chunkBytes);
+        while (requestedChunkCount
+                < Math.min(remainingChunkCount, congestion.getWindowPageCount(link) - unwrittenChunkCount)) {
+            long fileOffset = receivedBytes + (long) requestedChunkCount * chunkBytes;
             replica.sendTransferMessage(sourceId, new SnapshotRequest(minIndex, fileOffset));
-            requestDeadlineNanos = timeout.startTimer(retryNanos, nowNanos);
+            requestedChunkCount++;
+        }
+        if (requestedChunkCount > 0 && requestDeadlineNanos == Loop.NO_DEADLINE) {
+            requestDeadlineNanos = congestion.startTimer(link, nowNanos);
         }
         return requestDeadlineNanos;
     }
 
-    private void storeChunk(SnapshotData data) {
+    private void storeChunk(SnapshotData data, long nowNanos) {
         SnapshotChunk chunk = data.chunk();
-        requestDeadlineNanos = 0;
-        if (fileOffset > 0 && chunk.snapshotId() != snapshotId) {
-            fileOffset = 0;
+        if (receivedBytes == 0) {
+            snapshotId = chunk.snapshotId();
+            totalBytes = chunk.totalBytes();
+            chunkBytes = chunk.bytes().length;
+        } else if (chunk.snapshotId() != snapshotId) {
+            receivedBytes = 0;
+            requestedChunkCount = 0;
             return;
         }
-        snapshotId = chunk.snapshotId();
-        fileOffset += chunk.bytes().length;
-        isWaitingForDisk = true;
-        if (fileOffset < chunk.totalBytes()) {
-            file.writeIncomingChunk(chunk, () -> {
-                isWaitingForDisk = false;
-                replica.requestPoll();
-            });
-        } else {
-            file.writeIncomingChunk(chunk, () -> {});
+        congestion.onStoredPage(nowNanos);
+        receivedBytes += chunk.bytes().length;
+        requestedChunkCount = Math.max(0, requestedChunkCount - 1);
+        unwrittenChunkCount++;
+        file.writeIncomingChunk(chunk, () -> {
+            unwrittenChunkCount--;
+            replica.requestPoll();
+        });
+        if (receivedBytes >= totalBytes) {
+            isComplete = true;
             completionListener.accept(data);
         }
     }

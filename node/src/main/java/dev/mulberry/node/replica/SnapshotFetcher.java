@@ -51,7 +51,7 @@ final class SnapshotFetcher {
     void onSnapshotRequired(int currentLeaderId, long nowNanos) {
         abandonNanos = nowNanos + ABANDON_TIMEOUT_NANOS;
         if (step == Step.DOWNLOADING && (download == null || download.getSourceId() != currentLeaderId)) {
-            download = new SnapshotDownload(replica, file, currentLeaderId, StateTransfers.RETRY_NANOS, _ -> {
+            download = new SnapshotDownload(replica, file, currentLeaderId, CongestionControl.Link.LOCAL, _ -> {
                 step = Step.WAITING_FOR_DISK;
                 file.readIncoming(this::onImageRead);
             });

@@ -11,13 +11,10 @@ import dev.mulberry.node.replica.TransferMessage.SnapshotData;
 import dev.mulberry.node.replica.TransferMessage.SnapshotOffer;
 import dev.mulberry.node.replica.TransferMessage.SnapshotRequest;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's exchange of snapshots and history with its peers. It serves theirs, and fetches one snapshot at a time. */
 final class StateTransfers {
-    static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
     private final Replica replica;
     private final ReplicaHost host;
     private final ReplicatedStateMachine stateMachine;

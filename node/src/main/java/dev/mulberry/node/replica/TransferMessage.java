@@ -7,8 +7,7 @@ import dev.mulberry.storage.snapshot.SnapshotChunk;
 import java.util.List;
 
 /**
- * A message of state transfer. The replica that lacks state pulls it, one request at a time, so the peer that serves it
- * keeps no state and a lost message costs only a retry.
+ * A message of state transfer. The replica that lacks state pulls it, so a lost message costs only a retry.
  */
 sealed interface TransferMessage {
     /** Asks for part of a snapshot at or after {@code minIndex}. A {@code minIndex} of 0 asks for an offer. */

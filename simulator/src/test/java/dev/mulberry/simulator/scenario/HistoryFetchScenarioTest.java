@@ -2,15 +2,20 @@ package dev.mulberry.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.node.replica.codec.SnapshotDataDecoder;
 import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.MessageHeaders;
 import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Fault;
+import dev.mulberry.simulator.runtime.Links;
 import dev.mulberry.simulator.runtime.Message;
 import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import dev.mulberry.storage.file.MemoryFileSystem;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -58,6 +63,31 @@ class HistoryFetchScenarioTest extends Scenario {
                 () -> rebuilt.getRaftGroup(0).isMember()
                         && rebuilt.getRaftGroup(0).isRecovered());
         assertThat(rebuilt.getShard(0).getHistory().getLog(0).isInGap(1)).isTrue();
+    }
+
+    @Test
+    void snapshotOfAnotherSiteTakesFarFewerRoundTripsThanItHasChunks() {
+        startWithHistory(SETTINGS, 20);
+        SimulatedClient dealer = connectDealer("a");
+        IntStream.range(0, 400).forEach(_ -> simulation.awaitOutcome(dealer.offer(30)));
+        runForMillis(500);
+        destroySite("c");
+        simulation.awaitResult(simulation.getOperator("a").retireSite("c"));
+        List<Long> sendTimesNanos = new ArrayList<>();
+        dropMessages(Links.oneWay("a b", "c").and(message -> {
+            if (message.getSchemaId() == SnapshotDataDecoder.SCHEMA_ID
+                    && MessageHeaders.getTemplateId(message.bytes(), 0) == SnapshotDataDecoder.TEMPLATE_ID) {
+                sendTimesNanos.add(simulation.getCluster().getScheduler().getNowNanos());
+            }
+            return false;
+        }));
+
+        joinSite();
+
+        Duration roundTrip = Duration.ofMillis(70);
+        assertThat(sendTimesNanos).hasSizeGreaterThan(12);
+        assertThat(Duration.ofNanos(sendTimesNanos.getLast() - sendTimesNanos.getFirst()))
+                .isLessThan(roundTrip.multipliedBy(sendTimesNanos.size()).dividedBy(3));
     }
 
     @Test
@@ -112,11 +142,15 @@ class HistoryFetchScenarioTest extends Scenario {
         Fault missingHistory = dropMessages(Message::isHistoryPage);
         destroySite("c");
         simulation.awaitResult(simulation.getOperator("a").retireSite("c"));
+        joinSite();
+        simulation.getNetwork().limitBandwidth(Message::isHistoryPage, 20_000);
+        missingHistory.heal();
+    }
+
+    private void joinSite() {
         runCommand("a", "site.join", "c");
         simulation.replaceSite("c");
         simulation.awaitReadiness();
-        simulation.getNetwork().limitBandwidth(Message::isHistoryPage, 20_000);
-        missingHistory.heal();
     }
 
     private void startWithHistory(ClusterSettings settings, int burstCount) {

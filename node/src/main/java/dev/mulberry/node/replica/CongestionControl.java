@@ -1,0 +1,73 @@
+package dev.mulberry.node.replica;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The window and the retransmission timeout of one download, in pages of history or chunks of a snapshot.
+ *
+ * <p>The window starts at one page, grows by one with each stored page, and returns to one after a timeout. Each repeated request thus adds
+ * one page to the link's queue, which a fixed timeout below a page's transmission time would still grow without bound. So the timeout doubles
+ * while nothing arrives, and is at least twice the last page's delay. See journal/decisions/history-fetch.md.
+ */
+final class CongestionControl {
+    /** The limits for a source. The round trip to another site, of about 70 ms, needs the larger window. */
+    enum Link {
+        LOCAL(8, TimeUnit.MILLISECONDS.toNanos(250)),
+        CROSS_SITE(16, TimeUnit.SECONDS.toNanos(1));
+
+        final int maxWindowPageCount;
+        final long minTimeoutNanos;
+
+        Link(int maxWindowPageCount, long minTimeoutNanos) {
+            this.maxWindowPageCount = maxWindowPageCount;
+            this.minTimeoutNanos = minTimeoutNanos;
+        }
+    }
+
+    private static final int MAX_BACKOFF_FACTOR = 4;
+
+    /** A page of 128 KiB takes this long at 260 kbit/s. */
+    private static final long MAX_ADAPTIVE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+    private int windowPageCount = 1;
+    private boolean isWaiting;
+    private long waitStartNanos;
+    private long lastPageDelayNanos;
+
+    int getWindowPageCount(Link link) {
+        return Math.min(windowPageCount, link.maxWindowPageCount);
+    }
+
+    /** Starts or continues a wait, and returns the time at which the request may be repeated. */
+    long startTimer(Link link, long nowNanos) {
+        if (!isWaiting) {
+            isWaiting = true;
+            waitStartNanos = nowNanos;
+        }
+        long backoffNanos =
+                Math.clamp(nowNanos - waitStartNanos, link.minTimeoutNanos, MAX_BACKOFF_FACTOR * link.minTimeoutNanos);
+        return nowNanos + Math.max(backoffNanos, Math.min(2 * lastPageDelayNanos, MAX_ADAPTIVE_TIMEOUT_NANOS));
+    }
+
+    /** Ends the wait without a page, which measures nothing. */
+    void stopTimer() {
+        isWaiting = false;
+    }
+
+    void onStoredPage(long nowNanos) {
+        onPage(nowNanos);
+        windowPageCount = Math.min(windowPageCount + 1, Link.CROSS_SITE.maxWindowPageCount);
+    }
+
+    /** Ends the wait with a page, which may be a duplicate. */
+    void onPage(long nowNanos) {
+        if (isWaiting) {
+            lastPageDelayNanos = nowNanos - waitStartNanos;
+        }
+        isWaiting = false;
+    }
+
+    void onTimeout() {
+        windowPageCount = 1;
+    }
+}
