@@ -219,6 +219,7 @@
 - [An order was refused for another site's order that had already ended](matching/order-yields-to-ended-order.md)
 - [An order's remainder expired without its quota wait](matching/remainder-expired-without-waiting.md)
 - [A few small orders made the next block split](matching/small-orders-disable-whole-fills.md)
+- [An uncontended order got other fills than one central book gives](matching/uncontended-order-differs-from-central-book.md)
 - [Orders that could never trade kept quota at their site](matching/untradable-demand.md)
 - [Unfillable orders hid an older order from the granter](matching/withholding-behind-unfillable-orders.md)
 - [A site gave away the quota that its older order needed](matching/withholding-by-price.md)

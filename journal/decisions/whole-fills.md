@@ -18,7 +18,7 @@ each change of the book repeats it. A third site that sees the best posting sold
 |---|---|
 | A bound of 0 for queued orders | It fixes the price but not the split, and does nothing for an order that two shares cover |
 | Requests that name postings | Three simultaneous orders all name the best one, and the losers need a second round trip |
-| Claims in every book | Not built. In a busy book the peers sell the claimed postings first, which is what the [discount](rebalancing.md) exists for. An order that exceeds their demand [does claim](../bugs/matching/small-orders-disable-whole-fills.md) |
+| Claims for every order | [Measured later](#competition-is-observed-not-forecast): 95.9% of `open`'s fills stay local |
 
 | `lists`, 2,000 orders/s, 60 s | Fills per order | Price, basis points | Local fills % | Queued order, p99 ms |
 |---|---|---|---|---|
@@ -44,6 +44,48 @@ of 0, which [leaves 95% of fills local](price-protection.md) on `open`. So a boo
 | **Half of it** | 98.89 | 0.049 | 1.076 |
 
 A quarter leaves too little margin above 98.5%.
+
+### Regaining the local fills of `open`
+
+On real processes they fell from 98.87% in release 0.6.0 to 98.79%. We suspected the shipping tick of 20 ms, and it is not the cause. With only the events that a node
+treats as urgent sent at once, ticks of 4, 12 and 20 ms give 99.00, 98.99 and 98.99% under rules version 5, and 98.87, 98.86 and 98.86% under version 6.
+
+The cause was the rule above. Of 1.5 million orders, 3,400 waited although local shares covered them. 2,200 were ordinary orders in books whose mean order one
+block had made large. 700 were blocks in busy books, whose claims failed repeatedly and set the p99. `open`, seed 2, 10 s:
+
+| A block is | Local fills % | Price, basis points | Queued order, p99 ms | Transfers per 1,000 orders |
+|---|---|---|---|---|
+| Rules version 5 | 99.00 | 0.092 | 165 | 10.6 |
+| Any order of a large book, or over half a posting | 98.87 | 0.044 | 235 | 22.2 |
+| No order | 99.09 | 0.056 | 165 | 18.0 |
+| Only any order of a large book | 98.93 | 0.053 | 164 | 19.2 |
+| As at first, but a book is large only if its size class is too | 99.01 | 0.046 | 241 | 21.1 |
+| Over a tenth of a posting in a large book, or over half in a quiet one | 99.00 | 0.050 | 169 | 19.0 |
+| **As at first in a size class with large orders; otherwise over half a posting in a quiet book** | 99.06 | 0.051 | 176 | 18.7 |
+| As at first in such a size class, and otherwise no order | 99.09 | 0.056 | 162 | 18.1 |
+
+The sixth row raises the fills per order of `lists` to 1.028. The last would split a real block wherever small orders have outvoted its size class.
+
+## Competition is observed, not forecast
+
+A busy book's forecast used to forbid claims, and it cannot tell the end of a burst from its middle. So [an uncontended order could be split](../bugs/matching/uncontended-order-differs-from-central-book.md).
+Seed 2, 10 s; the first four rows have the earlier definition of a block.
+
+| Rule | `open`: local fills % | `scarce`: local fills, refused % |
+|---|---|---|
+| The forecast forbids claims | 98.87 | 98.32, 0.23 |
+| Every order uses the central match | 95.89 | Not run |
+| An order fills locally if it can do so in full, and otherwise claims | 98.82 | 93.87, 0.12 |
+| Also, it expires at once if the forecast leaves it no quota | 98.87 | 98.36, 0.23 |
+| The same, only above 640 orders/s in the book | 99.02 | 98.10, 0.17 |
+| **Above 320** | 99.02 | 98.30, 0.19 |
+| Above 160 | 99.03 | 98.43, 0.21 |
+
+In the second row, 41,000 orders of deep books were suspended for their long central match. The third shows that the discount is needed: 70,000 orders queued for
+quota that was gone. So a new order either ends at once or takes no part of a posting. It gives up its claim only after another order has arrived in a *hot* book.
+Only such a book refuses an order on the forecast alone, and that can still hit a lone order within 100 ms of a burst. A limit of 160 would extend this to bursts of 17 orders.
+
+A first test for a hot book was a decayed count above 64, which gave 99.06% on `open`. That count falls towards 64 and never below it, so a book would have stayed hot for good.
 
 ## Contended blocks
 
@@ -86,5 +128,5 @@ freezing for it would need another rule for a lost home, which may already have 
 
 ## Checks
 
-`CentralBookPropertyTest` compares each uncontended waiting order with a sorted list, and asserts that the comparison fails without claims. A third of the
+`CentralBookPropertyTest` compares each uncontended order that does not fill at once with a sorted list, and asserts that the comparison fails without claims. A third of the
 simulator's seeds set a minimum fill quantity. Three planted bugs break it for moves, fills and amends.

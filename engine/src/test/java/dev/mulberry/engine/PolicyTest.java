@@ -32,6 +32,8 @@ class PolicyTest extends ThreeSiteFixture {
     void orderDoesNotQueueForQuotaThatItsHolderIsAboutToSell() {
         selectPolicy(PolicyKind.FORECAST, 0);
         buySteadily(b, 200);
+        // Only a hot book refuses an order on the forecast alone.
+        LongStream.range(0, 60).forEach(_ -> b.buyLocally(++lastOrderId, 10));
         b.setReachable(a.site, false);
         b.setReachable(c.site, false);
         b.offer(1, 50);

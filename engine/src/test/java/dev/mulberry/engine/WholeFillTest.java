@@ -153,6 +153,74 @@ class WholeFillTest extends ThreeSiteFixture {
         assertThat(listFills(b, orderId)).containsExactly(new Fill(BEST, 3_000_000));
     }
 
+    /** The burst makes the book hot, and the forecast of site c's demand exceeds the block. */
+    @Test
+    void blockThatQueuesAfterAPeersBurstGetsOneFill() {
+        a.cancel(DEALER, ++lastId, 2);
+        venue.advancePastTimeouts();
+        for (int count = 0; count < 200; count++) {
+            buy(c, TimeInForce.IOC, 6000);
+        }
+        venue.advance(TestVenue.ONE_WAY_MILLIS);
+
+        long orderId = buy(b, TimeInForce.IOC, 1_300_000);
+        venue.advancePastTimeouts();
+
+        assertThat(b.findAnswerTypes(orderId)).containsExactly(EventType.ORDER_QUEUED, EventType.FILL);
+        assertThat(listFills(b, orderId)).containsExactly(new Fill(BEST, 1_300_000));
+    }
+
+    @Test
+    void cancelEndsOnlyTheClaimOfItsOwnOrderAmongEqualQuantities() {
+        long olderId = sendOrder(b, TimeInForce.IOC, BEST, 9_000_000, Protocol.DEFAULT_PRICE_PROTECTION_BPS);
+        long cancelledId = buy(b, TimeInForce.DAY, 9_000_000);
+        b.cancel(TRADER, ++lastId, cancelledId);
+        List<Long> worseShares = a.getQuota(2).shares();
+        venue.advance(TestVenue.ROUND_TRIP_MILLIS);
+
+        assertThat(listFills(b, olderId)).containsExactly(new Fill(BEST, POSTED));
+        assertThat(a.getQuota(2).shares().get(a.site)).isEqualTo(worseShares.get(a.site));
+    }
+
+    /** After the best posting, too little of the order is left for the all-or-none one, so one book fills nothing. */
+    @Test
+    void restingOrderTakesNoLocalShareThatOneBookWouldNotGiveIt() {
+        a.offer(3, BEST - 200, 1_000_000, 1_000_000);
+        b.offer(4, BEST - 100, 3_000_000, 3_000_000);
+        venue.advancePastTimeouts();
+
+        b.commit(b.commands.writeOrder(
+                TRADER,
+                ++lastId,
+                INSTRUMENT,
+                Side.BUY,
+                TimeInForce.DAY,
+                BEST - 100,
+                3_500_000,
+                2_000_000,
+                Protocol.DEFAULT_QUOTA_WAIT_MILLIS));
+        venue.advancePastTimeouts();
+
+        assertThat(b.findAnswerTypes(lastId)).containsExactly(EventType.ORDER_RESTING);
+    }
+
+    @Test
+    void oneBlockAmongSmallOrdersMakesNoLaterOrderWait() {
+        a.offer(3, BEST - 300, 900, 0);
+        a.offer(4, BEST - 200, 900, 0);
+        a.cancel(DEALER, ++lastId, 1);
+        a.cancel(DEALER, ++lastId, 2);
+        venue.advancePastTimeouts();
+        for (long quantity : List.of(1L, 1L, 1L, 1L, 800L)) {
+            buy(c, TimeInForce.IOC, quantity);
+            venue.advancePastTimeouts();
+        }
+
+        long orderId = buy(b, TimeInForce.IOC, 40);
+
+        assertThat(b.findAnswerTypes(orderId)).containsExactly(EventType.FILL, EventType.FILL);
+    }
+
     @Test
     void orderDoesNotYieldToAClaimWhoseOrderHasJustExpired() {
         long endedId = buy(a, TimeInForce.IOC, 3 * POSTED);

@@ -16,6 +16,7 @@ import dev.mulberry.engine.policy.QuotaMover;
 import dev.mulberry.engine.policy.QuotaRequester;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.site.Sites;
+import dev.mulberry.engine.state.KeyHash;
 
 /** Logs this site's claims, follows the peers', and moves this site's part of the fills of both. */
 public final class BlockClaims {
@@ -68,7 +69,8 @@ public final class BlockClaims {
                 .set(EventField.MIN_QUANTITY, order.getRequiredQuantity())
                 .set(EventField.PRIORITY_TIMESTAMP, orders.getTimestamp(row))
                 .set(EventField.SITE, excludedSite)
-                .set(EventField.FIRM_ID, order.getFirmId()));
+                .set(EventField.FIRM_ID, order.getFirmId())
+                .set(EventField.ORDER_KEY, computeOrderKey(order.getAccountId(), order.getRequestId())));
         return requester.computeRetryNanos(row, RETRY_MARGIN_NANOS);
     }
 
@@ -86,8 +88,8 @@ public final class BlockClaims {
     public void recordFill(int book, int origin, Event fill) {
         if (remoteClaims.hasClaims(book)) {
             if (fill.hasFlag(Event.FLAG_QUEUED)) {
-                long remaining = fill.get(EventField.REMAINING_QUANTITY);
-                remoteClaims.reduceClaim(book, origin, remaining + fill.get(EventField.QUANTITY), remaining);
+                int orderKey = computeOrderKey(fill.getAccountId(), fill.getRequestId());
+                remoteClaims.reduceClaim(book, origin, orderKey, fill.get(EventField.REMAINING_QUANTITY));
             }
             state.books().markReplenished(book);
         }
@@ -99,7 +101,9 @@ public final class BlockClaims {
                 ? NO_ROW
                 : state.books().findBook(ended.getInstrumentId(), Books.getOppositeSide(ended.getSide()));
         if (book != NO_ROW && remoteClaims.hasClaims(book)) {
-            remoteClaims.reduceClaim(book, origin, ended.get(EventField.REMAINING_QUANTITY), 0);
+            long orderId =
+                    ended.getType() == EventType.ORDER_CANCELLED ? ended.getTargetRequestId() : ended.getRequestId();
+            remoteClaims.reduceClaim(book, origin, computeOrderKey(ended.getAccountId(), orderId), 0);
             state.books().markReplenished(book);
         }
     }
@@ -158,6 +162,11 @@ public final class BlockClaims {
 
     CentralMatch getMatch() {
         return match;
+    }
+
+    /** Returns 31 bits, which distinguish the at most 8 claims of a book. A collision misdirects quota until the claims expire. */
+    private static int computeOrderKey(int accountId, long requestId) {
+        return Long.hashCode(KeyHash.combine(accountId, requestId)) >>> 1;
     }
 
     private void sendContributions(Claim claim) {

@@ -18,8 +18,10 @@ import dev.mulberry.engine.state.WorkBudget;
 public final class BlockMatcher {
     /** What a match leaves to do. */
     public enum Result {
-        /** The remainder, if any, matches the local shares under price protection. */
+        /** The match is too long, or too many orders compete. The order matches the local shares under price protection. */
         MATCH_SHARES,
+        /** The order has made all of its fills. */
+        COMPLETE,
         /** The next fill needs quota that a claim can bring. */
         CLAIM,
         /** Earlier orders need all that is left. */
@@ -61,24 +63,31 @@ public final class BlockMatcher {
         match = claims.getMatch();
     }
 
-    /** Matches an order whose quota wait has not ended. {@code row} is {@code NO_ROW} for a new one. */
+    /**
+     * Returns whether {@link #matchOrder} applies to an order whose quota wait has not ended. {@code row} is {@code NO_ROW} for a new one.
+     * A forecast cannot tell the end of a burst from its middle, so an order gives up its claim only after a competing order has arrived.
+     */
+    public boolean appliesTo(Order order, int row) {
+        return policies.allowsClaims()
+                && (row == NO_ROW ? !isCoveredByBestPosting(order) : !isContended(order, row))
+                && canClaim(order);
+    }
+
+    /** Takes an order that has just begun to wait. Rules without claims must leave its row as their releases did. */
+    public void recordArrival(int row) {
+        if (policies.allowsClaims()) {
+            orders.setArrivalNanos(row, state.clock().getShardTimeNanos());
+        }
+    }
+
     public Result matchOrder(Order order, int row) {
-        int book = order.getBook();
-        if (!policies.allowsClaims(book, order.getFilled() + order.getRemaining())
-                || (row == NO_ROW && isCoveredByBestPosting(order))
-                || !canClaim(order)
-                || !loadEarlierClaims(order, row)) {
+        if (!loadEarlierClaims(order, row)) {
             return Result.MATCH_SHARES;
         }
         int coveredCount = matchAfterEarlierClaims(order);
-        if (coveredCount < match.getFillCount() && !match.isTruncated()) {
-            if (row == NO_ROW && fillsWithinBound(order, match.getPosting(coveredCount))) {
-                return Result.MATCH_SHARES;
-            }
-            if (mover.isReleaseImmediate()) {
-                claims.releaseReserves();
-                coveredCount = matchAfterEarlierClaims(order);
-            }
+        if (coveredCount < match.getFillCount() && !match.isTruncated() && mover.isReleaseImmediate()) {
+            claims.releaseReserves();
+            coveredCount = matchAfterEarlierClaims(order);
         }
         if (match.isTruncated()) {
             return search.needsLongSearch() ? Result.SUSPENDED : Result.MATCH_SHARES;
@@ -89,7 +98,12 @@ public final class BlockMatcher {
         if (fillCount < match.getFillCount()) {
             return fillCount == 0 || fillCount == coveredCount ? Result.CLAIM : Result.SUSPENDED;
         }
-        return bestTakenRank <= order.getLimitRank() ? Result.YIELD : Result.MATCH_SHARES;
+        return bestTakenRank <= order.getLimitRank() ? Result.YIELD : Result.COMPLETE;
+    }
+
+    private boolean isContended(Order order, int row) {
+        return policies.getForecast().hasOrderAfter(order.getBook(), orders.getArrivalNanos(row))
+                && policies.expectsContention(order.getBook(), order.getFilled() + order.getRemaining());
     }
 
     private boolean isCoveredByBestPosting(Order order) {
@@ -176,12 +190,6 @@ public final class BlockMatcher {
             posting = postings.getTrees().findNextEligible(posting, Postings.WEIGHT_TRADABLE, remaining);
         }
         return posting;
-    }
-
-    /** An order that is not a block prefers several local fills within its bound of {@code shortPosting} to a round trip. */
-    private boolean fillsWithinBound(Order order, int shortPosting) {
-        return (order.hasWideProtectionBound() || !policies.isBlock(order.getBook(), order.getRemaining()))
-                && matcher.isFillableInFull(order, order.computeProtectedRank(postings.getRank(shortPosting)));
     }
 
     /** Logs as many of the first {@code coveredCount} fills as one step may, or none if they are below the order's minimum. */

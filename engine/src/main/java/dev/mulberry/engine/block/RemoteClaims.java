@@ -18,6 +18,7 @@ final class RemoteClaims extends KeyedRows {
     private static final int SITE = LAYOUT.addInt();
     private static final int SOURCE_SITES = LAYOUT.addInt();
     private static final int FIRM_ID = LAYOUT.addInt();
+    private static final int ORDER_KEY = LAYOUT.addInt();
     private static final int EXPIRY_NANOS = LAYOUT.addLong();
     private static final int TIMESTAMP = LAYOUT.addLong();
     private static final int LIMIT_RANK = LAYOUT.addLong();
@@ -39,20 +40,16 @@ final class RemoteClaims extends KeyedRows {
     /** Adds or renews the claim of a FILLS_CLAIMED event. A full book drops its youngest claim, whose order repeats it later. */
     void addClaim(int book, int site, Event claimed, long expiryNanos) {
         removeExpiredClaims(book);
-        long timestamp = claimed.get(EventField.PRIORITY_TIMESTAMP);
-        for (int row = findFirstClaim(book); row != NO_ROW; row = findNext(row)) {
-            if (table.getInt(row, SITE) == site && table.get(row, TIMESTAMP) == timestamp) {
-                removeClaim(book, row);
-                break;
-            }
-        }
+        int orderKey = claimed.getInt(EventField.ORDER_KEY);
+        reduceClaim(book, site, orderKey, 0);
         int row = insertRow(book, 0);
         state.books().getRecords().addInt(book, Books.CLAIM_COUNT, 1);
         table.setInt(row, SITE, site);
         table.setInt(row, FIRM_ID, claimed.getInt(EventField.FIRM_ID));
         table.setInt(row, SOURCE_SITES, Sites.ALL & ~Sites.toSet(claimed.getInt(EventField.SITE)));
         table.set(row, EXPIRY_NANOS, expiryNanos);
-        table.set(row, TIMESTAMP, timestamp);
+        table.setInt(row, ORDER_KEY, orderKey);
+        table.set(row, TIMESTAMP, claimed.get(EventField.PRIORITY_TIMESTAMP));
         table.set(row, LIMIT_RANK, Books.computeRank(claimed.getSide(), claimed.get(EventField.PRICE)));
         table.set(row, QUANTITY, claimed.get(EventField.QUANTITY));
         table.set(row, REQUIRED_QUANTITY, claimed.get(EventField.MIN_QUANTITY));
@@ -61,25 +58,18 @@ final class RemoteClaims extends KeyedRows {
         }
     }
 
-    /**
-     * Reduces the claim of an order of {@code site} that had {@code previousQuantity} left, and now asks for {@code quantity}. Claims
-     * with equal quantities are interchangeable enough, so they carry no request id.
-     */
-    void reduceClaim(int book, int site, long previousQuantity, long quantity) {
-        int oldest = NO_ROW;
-        for (int row = findFirstClaim(book); row != NO_ROW; row = findNext(row)) {
-            if (table.getInt(row, SITE) == site
-                    && table.get(row, QUANTITY) == previousQuantity
-                    && (oldest == NO_ROW || table.get(row, TIMESTAMP) < table.get(oldest, TIMESTAMP))) {
-                oldest = row;
-            }
+    /** Sets the claim of the order {@code orderKey} of {@code site}, if it has one, to {@code quantity}. 0 removes the claim. */
+    void reduceClaim(int book, int site, int orderKey, long quantity) {
+        int row = findFirstClaim(book);
+        while (row != NO_ROW && (table.getInt(row, SITE) != site || table.getInt(row, ORDER_KEY) != orderKey)) {
+            row = findNext(row);
         }
-        if (oldest != NO_ROW && quantity == 0) {
-            removeClaim(book, oldest);
-        } else if (oldest != NO_ROW) {
-            table.set(oldest, QUANTITY, quantity);
-            table.set(oldest, REQUIRED_QUANTITY, 1);
-            table.set(oldest, RELEASED_QUANTITY, 0);
+        if (row != NO_ROW && quantity == 0) {
+            removeClaim(book, row);
+        } else if (row != NO_ROW) {
+            table.set(row, QUANTITY, quantity);
+            table.set(row, REQUIRED_QUANTITY, 1);
+            table.set(row, RELEASED_QUANTITY, 0);
         }
     }
 

@@ -54,7 +54,9 @@ public enum EventField {
     /** For a repeated or deferred mass cancel, the time since a site first accepted it. */
     AGE_MILLIS,
     /** The session that sent a mass cancel, which supersedes its lower ones of that scope; or 0. In OPERATOR_CANCEL and FILL_BUSTED, the operator's account. */
-    SENDER_ID;
+    SENDER_ID,
+    /** A hash of the account and request id of the order that needs quota. The ids themselves would file the event under that request. */
+    ORDER_KEY;
 
     private static final EventField[] SITE_QUANTITIES = {QUANTITY_A, QUANTITY_B, QUANTITY_C};
     private static final EventField[] SITE_INDEXES = {INDEX_A, INDEX_B, INDEX_C};

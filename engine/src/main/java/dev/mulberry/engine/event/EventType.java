@@ -15,6 +15,7 @@ import static dev.mulberry.engine.event.EventField.INDEX_B;
 import static dev.mulberry.engine.event.EventField.INDEX_C;
 import static dev.mulberry.engine.event.EventField.INSTRUMENT_ID;
 import static dev.mulberry.engine.event.EventField.MIN_QUANTITY;
+import static dev.mulberry.engine.event.EventField.ORDER_KEY;
 import static dev.mulberry.engine.event.EventField.POSTING_ACCOUNT_ID;
 import static dev.mulberry.engine.event.EventField.POSTING_REQUEST_ID;
 import static dev.mulberry.engine.event.EventField.POSTING_SITE;
@@ -215,7 +216,7 @@ public enum EventType {
      * An order that has QUANTITY left, and can use no less than MIN_QUANTITY, waits for the fills that one central book would give it
      * from the postings on SIDE at PRICE or better. SITE is a peer that the origin does not reach, or {@link Event#UNKNOWN_SITE}.
      */
-    FILLS_CLAIMED(72, INSTRUMENT_ID, SIDE, PRICE, QUANTITY, MIN_QUANTITY, PRIORITY_TIMESTAMP, SITE, FIRM_ID),
+    FILLS_CLAIMED(72, INSTRUMENT_ID, SIDE, PRICE, QUANTITY, MIN_QUANTITY, PRIORITY_TIMESTAMP, SITE, FIRM_ID, ORDER_KEY),
     /** A QUOTA_REQUESTED for an order of the firm FIRM_ID, which asks only for postings that this firm may trade. */
     FIRM_QUOTA_REQUESTED(
             100,

@@ -43,6 +43,7 @@ public final class WaitingOrders extends RequestRows {
     private static final int GATHERING_COLUMNS = LAYOUT.addLongs(Treaps.COLUMN_COUNT);
     private static final int GATHERING = LAYOUT.addInt();
     private static final int ALLOWANCE_WAIT_NANOS = LAYOUT.addLong();
+    private static final int ARRIVAL_NANOS = LAYOUT.addLong();
 
     private static final int BOOK_QUEUED_QUANTITY = 0;
     private static final int BOOK_RESTING_COUNT = 1;
@@ -104,6 +105,15 @@ public final class WaitingOrders extends RequestRows {
     public void saveWaitTerms(int row, Order order) {
         table.setInt(row, QUOTA_WAIT_MILLIS, order.getQuotaWaitMillis());
         table.setInt(row, PRICE_PROTECTION_BPS, order.getPriceProtectionBps());
+    }
+
+    /** Returns the shard time at which the order began to wait, or 0 if that was under rules without claims. */
+    public long getArrivalNanos(int row) {
+        return table.get(row, ARRIVAL_NANOS);
+    }
+
+    public void setArrivalNanos(int row, long timeNanos) {
+        table.set(row, ARRIVAL_NANOS, timeNanos);
     }
 
     /** Returns the shard time until which a resting order waits for a better price, or 0 if it does not. */

@@ -83,6 +83,7 @@ final class OrderExecutor {
     private final QuotaMover mover;
     private final SearchLimit search;
     private final PriceProtection protection;
+    private final ImmediateMatcher immediateMatcher;
     private final BlockMatcher blockMatcher;
     private final BlockClaims claims;
     private final AllowanceGate allowanceGate;
@@ -105,6 +106,7 @@ final class OrderExecutor {
             QuotaMover mover,
             SearchLimit search,
             PriceProtection protection,
+            ImmediateMatcher immediateMatcher,
             BlockMatcher blockMatcher,
             BlockClaims claims,
             AllowanceGate allowanceGate) {
@@ -119,6 +121,7 @@ final class OrderExecutor {
         this.mover = mover;
         this.search = search;
         this.protection = protection;
+        this.immediateMatcher = immediateMatcher;
         this.blockMatcher = blockMatcher;
         this.claims = claims;
         this.allowanceGate = allowanceGate;
@@ -135,6 +138,7 @@ final class OrderExecutor {
                     order.isDay() ? WaitingOrders.NEVER : clock.getShardTimeNanos() + order.getQuotaWaitNanos();
             int row = orders.addOrder(order, clock.getLastTimestamp(), expiryNanos);
             orders.saveWaitTerms(row, order);
+            blockMatcher.recordArrival(row);
             extendDeadline(row, order.getQuotaWaitNanos());
             scheduleNextAttempt(row, order, outcome);
         }
@@ -214,7 +218,15 @@ final class OrderExecutor {
 
     private Outcome matchAndPlan(Order order, int row, long quantityAhead, Discount discount) {
         boolean mayWait = row == NO_ROW || clock.getShardTimeNanos() < getWaitEndNanos(row);
-        BlockMatcher.Result result = mayWait ? blockMatcher.matchOrder(order, row) : BlockMatcher.Result.MATCH_SHARES;
+        if (!mayWait || !blockMatcher.appliesTo(order, row)) {
+            return matchSharesAndPlan(order, row, mayWait, quantityAhead, discount);
+        }
+        MatchResult immediateResult = row == NO_ROW ? immediateMatcher.tryMatchOrder(order) : null;
+        if (immediateResult != null) {
+            awaitsBetterPrice = false;
+            return classifyMatch(order, immediateResult);
+        }
+        BlockMatcher.Result result = blockMatcher.matchOrder(order, row);
         if (order.getRemaining() == 0) {
             return Outcome.FILLED;
         }
@@ -224,9 +236,12 @@ final class OrderExecutor {
         if (result == BlockMatcher.Result.SUSPENDED) {
             return Outcome.SUSPENDED;
         }
-        awaitsBetterPrice = sumTradable(order, order.getLimitRank()) > 0;
+        awaitsBetterPrice = result != BlockMatcher.Result.COMPLETE && sumTradable(order, order.getLimitRank()) > 0;
         if (row != NO_ROW && hasCurrentTimer(row)) {
             return Outcome.KEEP_WAITING;
+        }
+        if (result == BlockMatcher.Result.COMPLETE) {
+            return classifyShortage(order);
         }
         if (result == BlockMatcher.Result.CLAIM) {
             return Outcome.CLAIM_PLANNED;
@@ -265,6 +280,10 @@ final class OrderExecutor {
                 }
             }
         }
+        return classifyMatch(order, result);
+    }
+
+    private Outcome classifyMatch(Order order, MatchResult result) {
         if (order.getRemaining() == 0) {
             return Outcome.FILLED;
         }

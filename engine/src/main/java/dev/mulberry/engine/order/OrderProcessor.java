@@ -91,6 +91,7 @@ public final class OrderProcessor {
                 mover,
                 search,
                 protection,
+                new ImmediateMatcher(postings, orders, policies, matcher, quotaRequester, mover, search, protection),
                 blockMatcher,
                 claims,
                 allowanceGate);

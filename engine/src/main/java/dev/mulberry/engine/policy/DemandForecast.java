@@ -26,6 +26,9 @@ public final class DemandForecast {
     /** A book is busy after this many orders in a row, each within {@link #WINDOW_NANOS} of the previous one. */
     private static final int BUSY_ORDER_COUNT = 8;
 
+    /** A busy book is hot above this many orders per {@link #WINDOW_NANOS}. At 64, 0.2% more fills of {@code scarce} wait. */
+    private static final int HOT_ORDER_COUNT = 32;
+
     /** Under earlier rules, every book counts as busy. */
     private static final int IDLE_BOOK_RULES_VERSION = 2;
 
@@ -88,6 +91,10 @@ public final class DemandForecast {
         return Cells.getInt(getAddress(book), ORDERS_UNTIL_BUSY) == 0;
     }
 
+    boolean isHot(int book) {
+        return isBusy(book) && getOrderCount(book) * WINDOW_NANOS > HOT_ORDER_COUNT * getElapsedNanos(book);
+    }
+
     public double getOrderCount(int book, int site) {
         return getValue(book, ORDER_COUNTS + site);
     }
@@ -127,6 +134,11 @@ public final class DemandForecast {
         return (double) getAverage(address, ORDER_COUNTS)
                 + getAverage(address, ORDER_COUNTS + 1)
                 + getAverage(address, ORDER_COUNTS + 2);
+    }
+
+    /** Returns whether this site has accepted or imported an order for the book later than {@code shardTimeNanos}. */
+    public boolean hasOrderAfter(int book, long shardTimeNanos) {
+        return Cells.get(getAddress(book), LAST_ORDER_NANOS) > shardTimeNanos;
     }
 
     float getNanosSinceLastOrder(int book) {

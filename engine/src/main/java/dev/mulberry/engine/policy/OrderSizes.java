@@ -70,9 +70,16 @@ public final class OrderSizes {
                 && forecast.getMeanOrderQuantity(book) * LARGE_ORDERS_PER_POSTING > getMeanPostingQuantity(book);
     }
 
-    /** Returns whether an order is a block by its own size, whatever the book's other orders are. */
+    /**
+     * Returns whether an order is a block. One outlier can make a book's mean order large, so that mean counts only if the size class
+     * agrees. In the other classes, a block must exceed half of the mean posting, and its book must be quiet.
+     */
     boolean isBlock(int book, long quantity) {
-        return quantity * BLOCKS_PER_POSTING > getMeanPostingQuantity(book);
+        long postingQuantity = getMeanPostingQuantity(book);
+        boolean exceedsHalf = quantity * BLOCKS_PER_POSTING > postingQuantity;
+        return assumesLargeOrders(computeSizeClass(postingQuantity))
+                ? exceedsHalf || expectsLargeOrders(book)
+                : exceedsHalf && !forecast.isBusy(book);
     }
 
     private boolean assumesLargeOrders(int sizeClass) {

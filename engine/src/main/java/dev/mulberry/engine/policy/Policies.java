@@ -47,22 +47,23 @@ public final class Policies {
         return orderSizes;
     }
 
-    /**
-     * Returns whether an order for {@code quantity} in total may claim fills. It may not if the peers' orders are expected to ask for that much
-     * before a claim reaches them, because the claimed fills would then be gone.
-     */
-    public boolean allowsClaims(int book, long quantity) {
-        int localSite = state.getLocalSite();
+    public boolean allowsClaims() {
         return ForecastFeature.WHOLE_FILLS.isEnabled(state.controls(), CLAIM_RULES_VERSION)
-                && forecastPolicy.allowsGathering()
+                && forecastPolicy.allowsGathering();
+    }
+
+    /** Returns whether the book is hot, and the peers' orders are expected to ask for {@code quantity} before a claim reaches them. */
+    public boolean expectsContention(int book, long quantity) {
+        int localSite = state.getLocalSite();
+        return forecast.isHot(book)
                 && forecastPolicy.estimateSales(book, Sites.getFirstPeer(localSite), Discount.DEMAND)
                                 + forecastPolicy.estimateSales(book, Sites.getSecondPeer(localSite), Discount.DEMAND)
-                        < quantity;
+                        >= quantity;
     }
 
     /** Returns whether an order of {@code quantity} waits for whole fills even if several local ones would cover it. */
     public boolean isBlock(int book, long quantity) {
-        return orderSizes.expectsLargeOrders(book) || orderSizes.isBlock(book, quantity);
+        return orderSizes.isBlock(book, quantity);
     }
 
     /**
