@@ -35,6 +35,8 @@ import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.engine.legacy.OperatorCutoffs;
+import dev.mulberry.engine.request.RemoteRequests;
+import dev.mulberry.engine.request.RequestHandlers;
 import dev.mulberry.engine.request.RequestIntake;
 import dev.mulberry.engine.request.RequestScheduler;
 import dev.mulberry.engine.settings.PolicySettings;
@@ -55,18 +57,28 @@ final class ControlCommands {
     private final Controls controls;
     private final EventLog log;
     private final RequestIntake intake;
+    private final RequestHandlers handlers;
+    private final RemoteRequests remoteRequests;
     private final RequestScheduler scheduler;
     private final EarlyMassCancels earlyMassCancels;
     private final DealerControlCommands dealerCommands;
 
-    ControlCommands(ShardState state, EventLog log, RequestIntake intake, RequestScheduler scheduler) {
+    ControlCommands(
+            ShardState state,
+            EventLog log,
+            RequestIntake intake,
+            RequestHandlers handlers,
+            RemoteRequests remoteRequests,
+            RequestScheduler scheduler) {
         this.state = state;
         controls = state.controls();
         this.log = log;
         this.intake = intake;
+        this.handlers = handlers;
+        this.remoteRequests = remoteRequests;
         this.scheduler = scheduler;
         dealerCommands = new DealerControlCommands(controls, log, scheduler);
-        earlyMassCancels = new EarlyMassCancels(state.withdrawals().getScopes(), scheduler);
+        earlyMassCancels = new EarlyMassCancels(state.withdrawals().getScopes(), handlers);
     }
 
     /** Applies the command whose header is at {@code offset}. These are rare, so most allocate their decoder. */
@@ -77,7 +89,7 @@ final class ControlCommands {
                         new EarlyMassCancelCommandDecoder().wrapAndApplyHeader(buffer, offset, header), bodyLength);
             case EarlyCancelCommandDecoder.TEMPLATE_ID -> {
                 earlyCancel.wrapAndApplyHeader(buffer, offset, header);
-                scheduler.applyEarlyCancel(
+                remoteRequests.applyEarlyCancel(
                         earlyCancel.accountId(),
                         earlyCancel.requestId(),
                         earlyCancel.instrumentId(),
@@ -110,8 +122,7 @@ final class ControlCommands {
             case BustCommandDecoder.TEMPLATE_ID ->
                 BustCommands.applyCommand(state, log, buffer, offset + MessageHeaderDecoder.ENCODED_LENGTH, bodyLength);
             case OperatorCancelCommandDecoder.TEMPLATE_ID ->
-                scheduler
-                        .getOperatorCancels()
+                handlers.getOperatorCancels()
                         .applyCommand(new OperatorCancelCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
             case PolicyCommandDecoder.TEMPLATE_ID ->
                 applyPolicy(new PolicyCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
@@ -220,8 +231,7 @@ final class ControlCommands {
                 && command.accountId() >= 0
                 && command.wallNanos() > 0
                 && command.operatorSite() < MAX_SITE_COUNT) {
-            scheduler
-                    .getOperatorCutoffs()
+            handlers.getOperatorCutoffs()
                     .applyCutoff(
                             command.accountId(),
                             command.cancelPostings() != 0,
@@ -236,8 +246,7 @@ final class ControlCommands {
                 && command.controlVersion() > controls.getVersion()
                 && command.accountId() >= 0
                 && command.withdrawalId() < 0) {
-            scheduler
-                    .getOperatorWithdrawals()
+            handlers.getOperatorWithdrawals()
                     .applyWithdrawal(command.accountId(), command.cancelPostings() != 0, command.withdrawalId());
         }
     }

@@ -3,7 +3,7 @@ package dev.mulberry.engine;
 import dev.mulberry.engine.ledger.CancelScopes;
 import dev.mulberry.engine.ledger.Request;
 import dev.mulberry.engine.ledger.Withdrawals;
-import dev.mulberry.engine.request.RequestScheduler;
+import dev.mulberry.engine.request.RequestHandlers;
 import java.util.List;
 
 /**
@@ -12,31 +12,30 @@ import java.util.List;
  */
 final class EarlyMassCancels {
     private final CancelScopes scopes;
-    private final RequestScheduler scheduler;
+    private final RequestHandlers handlers;
 
-    EarlyMassCancels(CancelScopes scopes, RequestScheduler scheduler) {
+    EarlyMassCancels(CancelScopes scopes, RequestHandlers handlers) {
         this.scopes = scopes;
-        this.scheduler = scheduler;
+        this.handlers = handlers;
     }
 
     boolean needsCopy(PendingMassCancel copy) {
         if (copy.isAccountWithdrawal()) {
-            return scheduler.getAccountWithdrawals().needsEarlyCopy(copy.accountId(), copy.acceptanceTimestamp());
+            return handlers.getAccountWithdrawals().needsEarlyCopy(copy.accountId(), copy.acceptanceTimestamp());
         }
         return copy.isOfRules5()
-                ? scheduler
-                        .getRules5MassCancels()
+                ? handlers.getRules5MassCancels()
                         .needsEarlyCopy(copy.accountId(), copy.requestId(), copy.instrumentId())
-                : scheduler.getMassCancels().needsEarlyCopy(toRequest(copy));
+                : handlers.getMassCancels().needsEarlyCopy(toRequest(copy));
     }
 
     void applyCopy(PendingMassCancel copy) {
         if (copy.isAccountWithdrawal()) {
-            scheduler.getAccountWithdrawals().applyEarlyCopy(copy.accountId(), copy.acceptanceTimestamp());
+            handlers.getAccountWithdrawals().applyEarlyCopy(copy.accountId(), copy.acceptanceTimestamp());
         } else if (copy.isOfRules5()) {
-            scheduler.getRules5MassCancels().applyEarlyCopy(copy);
+            handlers.getRules5MassCancels().applyEarlyCopy(copy);
         } else {
-            scheduler.getMassCancels().applyEarlyCopy(toRequest(copy));
+            handlers.getMassCancels().applyEarlyCopy(toRequest(copy));
         }
     }
 
@@ -53,7 +52,7 @@ final class EarlyMassCancels {
 
     /** See {@link ShippingView#scanDeferredMassCancels}. */
     int scanDeferredCopies(int cursor, int maxRowCount, List<PendingMassCancel> copies) {
-        return scheduler.getMassCancels().scanDeferredCopies(cursor, maxRowCount, copy -> {
+        return handlers.getMassCancels().scanDeferredCopies(cursor, maxRowCount, copy -> {
             if (PendingMassCancel.maySendAhead(copy.requestId)) {
                 copies.add(PendingMassCancel.createApplied(
                         copy.accountId, copy.requestId, copy.instrumentId, copy.senderId));
@@ -74,7 +73,7 @@ final class EarlyMassCancels {
                         site,
                         (requestId, timestamp) ->
                                 copies.add(new PendingMassCancel(accountId, requestId, instrumentId, timestamp)));
-        scheduler.getAppliedMassCancels().visitMissingSlots(scope, site, (requestId, senderId) -> {
+        handlers.getAppliedMassCancels().visitMissingSlots(scope, site, (requestId, senderId) -> {
             if (PendingMassCancel.maySendAhead(requestId)) {
                 copies.add(PendingMassCancel.createApplied(accountId, requestId, instrumentId, senderId));
             }

@@ -44,6 +44,8 @@ import dev.mulberry.engine.order.OrderProcessor;
 import dev.mulberry.engine.order.OrderProcessor.StepKind;
 import dev.mulberry.engine.policy.Policies;
 import dev.mulberry.engine.policy.QuotaMover;
+import dev.mulberry.engine.request.RemoteRequests;
+import dev.mulberry.engine.request.RequestHandlers;
 import dev.mulberry.engine.request.RequestIntake;
 import dev.mulberry.engine.request.RequestScheduler;
 import dev.mulberry.engine.site.ShardClock;
@@ -76,6 +78,7 @@ final class EntryProcessor {
     private final EngineListener listener;
     private final EventLog log;
     private final OrderProcessor orderProcessor;
+    private final RequestHandlers handlers;
     private final RequestScheduler scheduler;
     private final RequestIntake intake;
     private final Importer importer;
@@ -106,16 +109,22 @@ final class EntryProcessor {
         riskCommands = new RiskCommands(state, allowanceExchange);
         orderProcessor = new OrderProcessor(
                 state, log, orders, policies, mover, new AllowanceGate(state, orders, allowanceExchange));
-        scheduler = new RequestScheduler(state, log, orders, mover);
-        intake = new RequestIntake(state, log, listener, policies, orders, orderProcessor, scheduler);
-        importer = new Importer(state, log, listener, orderProcessor, scheduler, prefetcher);
-        controlCommands = new ControlCommands(state, log, intake, scheduler);
+        handlers = new RequestHandlers(state, log, orders, mover);
+        scheduler = new RequestScheduler(state, orders, handlers);
+        RemoteRequests remoteRequests = new RemoteRequests(state, log, orders, handlers, scheduler);
+        intake = new RequestIntake(state, log, listener, policies, orders, orderProcessor, handlers, scheduler);
+        importer = new Importer(state, log, listener, orderProcessor, remoteRequests, scheduler, prefetcher);
+        controlCommands = new ControlCommands(state, log, intake, handlers, remoteRequests, scheduler);
         siteEvents = new SiteEvents(state, log);
-        siteSnapshots = new SiteSnapshots(state, log, scheduler);
+        siteSnapshots = new SiteSnapshots(state, log, remoteRequests);
     }
 
     SiteSnapshots getSiteSnapshots() {
         return siteSnapshots;
+    }
+
+    RequestHandlers getHandlers() {
+        return handlers;
     }
 
     RequestScheduler getScheduler() {

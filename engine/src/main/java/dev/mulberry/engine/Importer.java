@@ -9,6 +9,7 @@ import dev.mulberry.engine.event.ImportResult;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.order.OrderProcessor;
+import dev.mulberry.engine.request.RemoteRequests;
 import dev.mulberry.engine.request.RequestScheduler;
 import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.site.OriginLogs;
@@ -40,6 +41,7 @@ final class Importer {
     private final EventLog log;
     private final EngineListener listener;
     private final OrderProcessor orderProcessor;
+    private final RemoteRequests remoteRequests;
     private final RequestScheduler scheduler;
     private final EntryPrefetcher prefetcher;
 
@@ -48,6 +50,7 @@ final class Importer {
             EventLog log,
             EngineListener listener,
             OrderProcessor orderProcessor,
+            RemoteRequests remoteRequests,
             RequestScheduler scheduler,
             EntryPrefetcher prefetcher) {
         this.state = state;
@@ -56,6 +59,7 @@ final class Importer {
         this.log = log;
         this.listener = listener;
         this.orderProcessor = orderProcessor;
+        this.remoteRequests = remoteRequests;
         this.scheduler = scheduler;
         this.prefetcher = prefetcher;
     }
@@ -80,7 +84,7 @@ final class Importer {
         } else {
             result = verifyAndImport(origin, buffer, start, limit);
         }
-        scheduler.onImportFinished();
+        remoteRequests.onImportFinished();
         if (membership.isJoining()) {
             scheduler.discardReviews();
         }
@@ -140,7 +144,7 @@ final class Importer {
             }
             int filledBook = orderProcessor.findFilledBook(event);
             log.importEvent(origin, event, runningHashes[count]);
-            scheduler.onImportedEvent(origin, event);
+            remoteRequests.onImportedEvent(origin, event);
             orderProcessor.onImportedEvent(origin, event, filledBook);
         }
         return ImportResult.COMPLETE;

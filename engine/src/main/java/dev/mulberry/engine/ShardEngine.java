@@ -46,15 +46,15 @@ public final class ShardEngine {
         WaitingOrders orders = new WaitingOrders(state.store(), state.books(), state.controls());
         prefetcher = new EntryPrefetcher(state);
         processor = new EntryProcessor(state, orders, listener, prefetcher);
-        queries = new ShardQueries(state, orders, processor.getScheduler());
-        shipping = new ShippingView(state, processor.getScheduler(), processor.getSiteSnapshots());
+        queries = new ShardQueries(state, orders, processor.getHandlers());
+        shipping = new ShippingView(state, processor.getHandlers(), processor.getSiteSnapshots());
         controls = new ControlView(state);
         memory = new EngineMemory(
                 state.store().getRowMeter(),
                 state.postings(),
                 orders,
                 state.pending(),
-                processor.getScheduler().getDeferredCancelRows(),
+                processor.getHandlers().getDeferredCancelRows(),
                 state.pending()::getTotalRowCount,
                 state.requests()::getCount);
     }

@@ -12,7 +12,7 @@ import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.matching.SearchLimit;
 import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.report.OpenRequests;
-import dev.mulberry.engine.request.RequestScheduler;
+import dev.mulberry.engine.request.RequestHandlers;
 import dev.mulberry.engine.state.SumTrees;
 import dev.mulberry.protocol.Side;
 import java.util.ArrayList;
@@ -30,15 +30,15 @@ public final class ShardQueries {
 
     private final ShardState state;
     private final WaitingOrders orders;
-    private final RequestScheduler scheduler;
+    private final RequestHandlers handlers;
     private final Postings postings;
     private final SumTrees trees;
     private final Escrow escrow;
 
-    ShardQueries(ShardState state, WaitingOrders orders, RequestScheduler scheduler) {
+    ShardQueries(ShardState state, WaitingOrders orders, RequestHandlers handlers) {
         this.state = state;
         this.orders = orders;
-        this.scheduler = scheduler;
+        this.handlers = handlers;
         postings = state.postings();
         trees = postings.getTrees();
         escrow = state.escrow();
@@ -139,18 +139,18 @@ public final class ShardQueries {
 
     /** Passes to {@code consumer} the instrument of each {@linkplain #isFillable fillable} posting and order of the account, and of its orders at other sites. */
     public void visitLiveInstruments(int accountId, IntConsumer consumer) {
-        scheduler.visitLiveInstruments(accountId, consumer);
+        handlers.getTargets().visitLiveInstruments(accountId, consumer);
     }
 
     /** Returns whether a cancel would stop something here, or is the first for an order that waits at another site. */
     public boolean isLiveTarget(int accountId, long requestId, int instrumentId) {
         return isFillable(accountId, requestId, instrumentId)
-                || scheduler.isUncancelledRemoteOrder(accountId, requestId, instrumentId);
+                || handlers.getTargets().isUncancelledRemoteOrder(accountId, requestId, instrumentId);
     }
 
     /** Returns whether a cancel would stop something: a posting that this site fills, or a waiting order. */
     public boolean isFillable(int accountId, long requestId, int instrumentId) {
-        return scheduler.isFillable(accountId, requestId, instrumentId);
+        return handlers.getTargets().isFillable(accountId, requestId, instrumentId);
     }
 
     /** Returns the first bust of a fill that this site knows, or null. */
@@ -159,7 +159,7 @@ public final class ShardQueries {
     }
 
     public OpenRequests getOpenRequests() {
-        return scheduler.getOpenRequests();
+        return handlers.getOpenRequests();
     }
 
     /** Returns the index of the first event of a request that this site ran and still remembers, or 0. */

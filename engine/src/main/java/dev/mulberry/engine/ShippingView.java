@@ -2,7 +2,7 @@ package dev.mulberry.engine;
 
 import dev.mulberry.engine.ledger.PendingRequests;
 import dev.mulberry.engine.ledger.ShardState;
-import dev.mulberry.engine.request.RequestScheduler;
+import dev.mulberry.engine.request.RequestHandlers;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.Table;
 import dev.mulberry.storage.history.IndexAndHash;
@@ -11,15 +11,15 @@ import java.util.List;
 /** What log shipping reads of a {@link ShardEngine}: membership, contact, reserves and the cancels to send ahead. */
 public final class ShippingView {
     private final ShardState state;
-    private final RequestScheduler scheduler;
+    private final RequestHandlers handlers;
     private final SiteSnapshots siteSnapshots;
     private final EarlyMassCancels earlyMassCancels;
 
-    ShippingView(ShardState state, RequestScheduler scheduler, SiteSnapshots siteSnapshots) {
+    ShippingView(ShardState state, RequestHandlers handlers, SiteSnapshots siteSnapshots) {
         this.state = state;
-        this.scheduler = scheduler;
+        this.handlers = handlers;
         this.siteSnapshots = siteSnapshots;
-        earlyMassCancels = new EarlyMassCancels(state.withdrawals().getScopes(), scheduler);
+        earlyMassCancels = new EarlyMassCancels(state.withdrawals().getScopes(), handlers);
     }
 
     /** Returns the end of each origin log in the {@link SiteSnapshot} that this site started from, or its start if there was none. */
@@ -39,7 +39,7 @@ public final class ShippingView {
 
     /** Returns whether an early cancel would stop its target, now or when this site imports it. */
     public boolean needsEarlyCancel(int accountId, long targetRequestId, int instrumentId) {
-        return scheduler.needsEarlyCancel(accountId, targetRequestId, instrumentId);
+        return handlers.getTargets().needsEarlyCancel(accountId, targetRequestId, instrumentId);
     }
 
     /**

@@ -8,7 +8,7 @@ import dev.mulberry.engine.ledger.CancelScopes;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.SnapshotLoader;
-import dev.mulberry.engine.request.RequestScheduler;
+import dev.mulberry.engine.request.RemoteRequests;
 import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.site.OriginLogs;
 import dev.mulberry.engine.state.Scalar;
@@ -73,7 +73,7 @@ final class SiteSnapshots {
     private final OriginLogs logs;
     private final Membership membership;
     private final EventLog log;
-    private final RequestScheduler scheduler;
+    private final RemoteRequests remoteRequests;
 
     /** The commands of a snapshot span many entries, and a checkpoint may come between them. */
     private final Table stagedWords;
@@ -86,12 +86,12 @@ final class SiteSnapshots {
     /** The last indexes of a completely staged snapshot. Valid until the end of its entry, so not part of the state. */
     private List<Long> stagedIndexes = List.of();
 
-    SiteSnapshots(ShardState state, EventLog log, RequestScheduler scheduler) {
+    SiteSnapshots(ShardState state, EventLog log, RemoteRequests remoteRequests) {
         this.state = state;
         logs = state.logs();
         membership = state.membership();
         this.log = log;
-        this.scheduler = scheduler;
+        this.remoteRequests = remoteRequests;
         stagedWords = state.store().createTable("siteSnapshots.stagedWords", 1);
         stagedBytes = state.store().createScalar("siteSnapshots.stagedBytes");
         inheritedPositions = state.store().createSmallTable("siteSnapshots.inheritedPositions", MAX_SITE_COUNT, 2);
@@ -119,7 +119,7 @@ final class SiteSnapshots {
         if (logs.getLastIndex(site) != membership.getCutoffIndex(site, incarnation - 1) || hasStateOfEarlierRules()) {
             return Optional.empty();
         }
-        scheduler.convertDonorState(donorSite);
+        remoteRequests.convertDonorState(donorSite);
         state.requests().convertToRemoteIds(donorSite);
         SnapshotLoader.clearLocalState(state);
         return Optional.of(new SiteSnapshot(
@@ -191,7 +191,7 @@ final class SiteSnapshots {
         state.clock().mergeTimestamp(findLastTimestamp());
         log.requireAcknowledgement();
         state.requests().evictPredecessorIds();
-        scheduler.reviewAdoptedState();
+        remoteRequests.reviewAdoptedState();
     }
 
     private static boolean isShared(String partName) {

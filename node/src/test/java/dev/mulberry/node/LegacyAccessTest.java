@@ -23,6 +23,8 @@ class LegacyAccessTest {
             "ledger.SnapshotLoader",
             "ledger.Withdrawals",
             "order.OrderProcessor",
+            "request.RemoteRequests",
+            "request.RequestHandlers",
             "request.RequestScheduler",
             "request.RequestIntake",
             "state.SnapshotReader");

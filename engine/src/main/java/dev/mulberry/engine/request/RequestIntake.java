@@ -65,6 +65,7 @@ public final class RequestIntake {
     private final Policies policies;
     private final WaitingOrders orders;
     private final OrderProcessor orderProcessor;
+    private final RequestHandlers handlers;
     private final RequestScheduler scheduler;
     private final Replacements replacements;
 
@@ -75,6 +76,7 @@ public final class RequestIntake {
             Policies policies,
             WaitingOrders orders,
             OrderProcessor orderProcessor,
+            RequestHandlers handlers,
             RequestScheduler scheduler) {
         this.state = state;
         this.log = log;
@@ -83,6 +85,7 @@ public final class RequestIntake {
         this.policies = policies;
         this.orders = orders;
         this.orderProcessor = orderProcessor;
+        this.handlers = handlers;
         this.scheduler = scheduler;
         replacements = new Replacements(state, log);
     }
@@ -105,7 +108,7 @@ public final class RequestIntake {
             request.defaultTimeoutMillis = Math.max(0, postDecoder.defaultSuspendAfterMillis());
         }
         logInstrumentRules();
-        scheduler.getOperatorCutoffs().logAppliedCutoffs();
+        handlers.getOperatorCutoffs().logAppliedCutoffs();
         admitRequest(PostCommandDecoder.TEMPLATE_ID, state.postings().getCount());
     }
 
@@ -157,9 +160,10 @@ public final class RequestIntake {
                 cancelDecoder.instrumentId(),
                 cancelDecoder.targetRequestId());
         // A cancel that stops something needs no room of its own: such cancels are bounded by their targets.
-        boolean stopsTarget = scheduler.isFillable(request.accountId, request.targetRequestId, request.instrumentId);
+        boolean stopsTarget =
+                handlers.getTargets().isFillable(request.accountId, request.targetRequestId, request.instrumentId);
         int rowCount =
-                state.pending().getCount() + scheduler.getDeferredCancels().getCount();
+                state.pending().getCount() + handlers.getDeferredCancels().getCount();
         admitRequest(CancelCommandDecoder.TEMPLATE_ID, stopsTarget ? 0 : rowCount);
     }
 
@@ -180,7 +184,7 @@ public final class RequestIntake {
             return;
         }
         boolean isGenerated = length >= MassCancelCommandDecoder.BLOCK_LENGTH && command.generated() != 0;
-        if (isGenerated && scheduler.getMassCancels().hasIdOfOtherSender(request)) {
+        if (isGenerated && handlers.getMassCancels().hasIdOfOtherSender(request)) {
             refuseRequest(Reason.REQUEST_ID_REUSED);
         } else if (request.targetRequestId == 0) {
             runMassCancel(hasAllFields && command.afterReconnection() != 0, hasAllFields ? command.ageMillis() : 0);
@@ -206,27 +210,27 @@ public final class RequestIntake {
 
     /** Runs the close, the review of an operator's cut-off or the oldest deferred cancel. The shard must be able to append events. */
     public void runDeferredCancel() {
-        if (scheduler.getOperatorWithdrawals().hasUnloggedClose()) {
-            scheduler.getOperatorWithdrawals().logNextClose();
+        if (handlers.getOperatorWithdrawals().hasUnloggedClose()) {
+            handlers.getOperatorWithdrawals().logNextClose();
             return;
         }
-        if (scheduler.getCloses().hasDueEvent()) {
-            scheduler.getCloses().logDueEvents();
+        if (handlers.getCloses().hasDueEvent()) {
+            handlers.getCloses().logDueEvents();
             return;
         }
-        if (scheduler.getOperatorCutoffs().hasReview()) {
-            scheduler.getOperatorCutoffs().runReview();
+        if (handlers.getOperatorCutoffs().hasReview()) {
+            handlers.getOperatorCutoffs().runReview();
             return;
         }
-        int kind = scheduler.getDeferredCancels().removeOldest(request);
+        int kind = handlers.getDeferredCancels().removeOldest(request);
         switch (kind) {
             case DeferredCancels.KIND_CANCEL -> runAcceptedCancel();
-            case DeferredCancels.KIND_WITHDRAWAL -> scheduler.getCancels().startCancel(request);
-            case DeferredCancels.KIND_REMOTE_CANCEL -> scheduler.getCancels().runRemoteCancel(request);
-            case DeferredCancels.KIND_MASS_CANCEL -> scheduler.getMassCancels().logIfUnknown(request);
+            case DeferredCancels.KIND_WITHDRAWAL -> handlers.getCancels().startCancel(request);
+            case DeferredCancels.KIND_REMOTE_CANCEL -> handlers.getCancels().runRemoteCancel(request);
+            case DeferredCancels.KIND_MASS_CANCEL -> handlers.getMassCancels().logIfUnknown(request);
             case DeferredCancels.KIND_ACCOUNT_WITHDRAWAL ->
-                scheduler.getAccountWithdrawals().logWithdrawal(request.accountId);
-            default -> scheduler.getRules5MassCancels().runDeferredCancel(kind, request);
+                handlers.getAccountWithdrawals().logWithdrawal(request.accountId);
+            default -> handlers.getRules5MassCancels().runDeferredCancel(kind, request);
         }
     }
 
@@ -247,13 +251,12 @@ public final class RequestIntake {
 
     private void runMassCancel(boolean afterReconnection, long ageMillis) {
         if (request.requestId == MassCancels.UNSOLICITED && hasWithdrawalRules()) {
-            scheduler.getAccountWithdrawals().withdrawAccount(request);
-        } else if (scheduler.getRules5MassCancels().governsRequest(request)) {
-            scheduler
-                    .getRules5MassCancels()
+            handlers.getAccountWithdrawals().withdrawAccount(request);
+        } else if (handlers.getRules5MassCancels().governsRequest(request)) {
+            handlers.getRules5MassCancels()
                     .applyClientCopy(request, afterReconnection, ageMillis == MassCancels.AGE_OF_FIRST_COPY, listener);
         } else {
-            scheduler.getMassCancels().applyClientCopy(request, ageMillis, listener);
+            handlers.getMassCancels().applyClientCopy(request, ageMillis, listener);
         }
     }
 
@@ -263,7 +266,7 @@ public final class RequestIntake {
         RequestTable.Status status =
                 requests.getStatus(request.accountId, request.targetRequestId, request.instrumentId, 0);
         int rowCount =
-                state.pending().getCount() + scheduler.getDeferredCancels().getCount();
+                state.pending().getCount() + handlers.getDeferredCancels().getCount();
         // Cancels of unknown targets are refused at maxLiveRows, which leaves room for withdrawals.
         boolean hasReserve = state.controls().getRulesVersion() >= WITHDRAWAL_RESERVE_RULES_VERSION;
         long maxRowCount = (hasReserve ? 2L : 1L) * state.settings().maxLiveRows();
@@ -272,7 +275,7 @@ public final class RequestIntake {
         int pendingRow = state.pending().findFirst(request.accountId, request.targetRequestId, request.instrumentId);
         boolean isWithdrawn =
                 (hasReserve && pendingRow != NO_ROW && state.pending().isTombstone(pendingRow))
-                        || scheduler.getDeferredCancels().containsWithdrawal(request)
+                        || handlers.getDeferredCancels().containsWithdrawal(request)
                         || requests.isEvictedRequestWithdrawn(
                                 request.accountId, request.targetRequestId, request.instrumentId);
         boolean mayBeElsewhere = atAllSites
@@ -281,7 +284,8 @@ public final class RequestIntake {
                         || status == RequestTable.Status.EVICTED
                         || requests.hasUnsentTombstone(
                                 request.accountId, request.targetRequestId, request.instrumentId));
-        boolean stopsTarget = scheduler.isFillable(request.accountId, request.targetRequestId, request.instrumentId);
+        boolean stopsTarget =
+                handlers.getTargets().isFillable(request.accountId, request.targetRequestId, request.instrumentId);
         if (mayBeElsewhere && !stopsTarget && rowCount >= maxRowCount) {
             if (hasReserve) {
                 refuseWithdrawal();
@@ -300,9 +304,9 @@ public final class RequestIntake {
             requests.markEvictedRequestWithdrawn(request.accountId, request.targetRequestId, request.instrumentId);
         }
         if (log.canAppend()) {
-            scheduler.getCancels().startCancel(request);
+            handlers.getCancels().startCancel(request);
         } else {
-            scheduler.getCancels().stopPostings(request);
+            handlers.getCancels().stopPostings(request);
             boolean defersOnce = state.controls().getRulesVersion() >= SINGLE_DEFERRAL_RULES_VERSION;
             deferCancel(defersOnce ? DeferredCancels.KIND_WITHDRAWAL : DeferredCancels.KIND_CANCEL);
         }
@@ -361,7 +365,7 @@ public final class RequestIntake {
         } else if (refusal != Reason.NONE) {
             refuseRequest(refusal);
         } else if (templateId == CancelCommandDecoder.TEMPLATE_ID && !log.canAppend()) {
-            scheduler.getCancels().stopPostings(request);
+            handlers.getCancels().stopPostings(request);
             deferCancel(DeferredCancels.KIND_CANCEL);
         } else if ((awaitsMassCancel(templateId) || awaitsFirm(templateId)) && !isCancelledInAdvance(status)) {
             refuseRequest(Reason.NOT_CAUGHT_UP);
@@ -376,7 +380,7 @@ public final class RequestIntake {
 
     private boolean awaitsMassCancel(int templateId) {
         return (templateId == PostCommandDecoder.TEMPLATE_ID || templateId == OrderCommandDecoder.TEMPLATE_ID)
-                && scheduler.getRules5MassCancels().blocksRequest(request);
+                && handlers.getRules5MassCancels().blocksRequest(request);
     }
 
     /** A gateway can know a new account before this shard does. Its order could otherwise fill postings that its firm may not trade. */
@@ -387,9 +391,7 @@ public final class RequestIntake {
 
     private boolean isCancelledInAdvance(RequestTable.Status status) {
         return status == RequestTable.Status.CANCELLED
-                || scheduler
-                        .getEarlyCancels()
-                        .containsTarget(request.accountId, request.requestId, request.instrumentId)
+                || handlers.getEarlyCancels().containsTarget(request.accountId, request.requestId, request.instrumentId)
                 || replacements.isWithdrawn(request);
     }
 
@@ -399,7 +401,7 @@ public final class RequestIntake {
         if (state.requests().getStatus(request.accountId, request.requestId, request.instrumentId, argumentHash)
                 != RequestTable.Status.DUPLICATE) {
             recordRequest(argumentHash);
-            scheduler.getCancels().startCancel(request);
+            handlers.getCancels().startCancel(request);
         }
     }
 
@@ -432,13 +434,13 @@ public final class RequestIntake {
     private void runRequest(int templateId, RequestTable.Status status) {
         if (templateId == CancelCommandDecoder.TEMPLATE_ID) {
             replacements.recordPriority(request);
-            scheduler.getCancels().startCancel(request);
+            handlers.getCancels().startCancel(request);
         } else if (isCancelledInAdvance(status)) {
             request.reject(log, Reason.TARGET_CLOSED);
         } else if (request.rejectionReason != Reason.NONE.value()) {
             request.reject(log, Reason.get(request.rejectionReason));
         } else if (templateId == AmendCommandDecoder.TEMPLATE_ID) {
-            scheduler.getAmends().startAmend(request);
+            handlers.getAmends().startAmend(request);
         } else if (state.requests().findCoveringMassCancel(request.accountId, request.requestId, request.instrumentId)
                 != 0) {
             request.reject(log, Reason.TARGET_CLOSED);
@@ -520,7 +522,7 @@ public final class RequestIntake {
     }
 
     private void deferCancel(int kind) {
-        scheduler.getDeferredCancels().append(kind, request);
+        handlers.getDeferredCancels().append(kind, request);
         listener.onCancelDeferred(request.accountId, request.requestId, request.instrumentId, request.targetRequestId);
     }
 
