@@ -309,6 +309,8 @@
                       </java>
                       <touch file="${output}/.generated"/>
                     </sequential>
+                    <xslt style="${project.basedir}/../.mvn/block-lengths.xsl" in="src/main/sbe/${sbe.lengths.schema}"
+                          out="${output}/${sbe.lengths.directory}/BlockLengths.java"/>
                   </target>
                 </configuration>
               </execution>

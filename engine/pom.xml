@@ -12,6 +12,11 @@
   <artifactId>mulberry-engine</artifactId>
   <description>Order book, escrow ledger and rebalancing policy</description>
 
+  <properties>
+    <sbe.lengths.schema>commands.xml</sbe.lengths.schema>
+    <sbe.lengths.directory>dev/mulberry/engine/command</sbe.lengths.directory>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.mulberry</groupId>

@@ -12,6 +12,11 @@
   <artifactId>mulberry-node</artifactId>
   <description>A node's logic, free of sockets, threads and system clocks</description>
 
+  <properties>
+    <sbe.lengths.schema>shipping.xml</sbe.lengths.schema>
+    <sbe.lengths.directory>dev/mulberry/node/shipping/codec</sbe.lengths.directory>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.mulberry</groupId>

@@ -14,6 +14,8 @@
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
+    <sbe.lengths.schema>protocol.xml</sbe.lengths.schema>
+    <sbe.lengths.directory>dev/mulberry/protocol</sbe.lengths.directory>
   </properties>
 
   <dependencies>

@@ -12,6 +12,11 @@
   <artifactId>mulberry-raft</artifactId>
   <description>Consensus inside one site</description>
 
+  <properties>
+    <sbe.lengths.schema>raft.xml</sbe.lengths.schema>
+    <sbe.lengths.directory>dev/mulberry/raft/codec</sbe.lengths.directory>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.agrona</groupId>

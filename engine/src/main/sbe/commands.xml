@@ -50,6 +50,7 @@
     <field name="quantity" id="6" type="int64"/>
     <field name="minQuantity" id="7" type="int64"/>
     <field name="suspendAfterSilenceMillis" id="8" type="int32"/>
+    <?may-end-here?>
     <field name="replacedRequestId" id="9" type="int64" sinceVersion="5" description="If positive, the posting that this one replaces"/>
     <field name="defaultSuspendAfterMillis" id="10" type="int32" sinceVersion="6"
            description="Applies if suspendAfterSilenceMillis is 0. It is no argument of the request, so a resend may have another"/>
@@ -64,6 +65,7 @@
     <field name="targetRequestId" id="4" type="int64"/>
     <field name="price" id="5" type="int64"/>
     <field name="quantity" id="6" type="int64"/>
+    <?may-end-here?>
     <field name="options" id="20" type="RequestOptions" sinceVersion="6"/>
   </sbe:message>
 
@@ -79,6 +81,7 @@
     <field name="minQuantity" id="8" type="int64"/>
     <field name="quotaWaitMillis" id="9" type="int32"/>
     <field name="priceProtectionBps" id="10" type="int32" sinceVersion="4"/>
+    <?may-end-here?>
     <field name="replacedTimestamp" id="11" type="int64" sinceVersion="5" description="If positive, when the order that this one replaces was accepted"/>
     <field name="options" id="20" type="RequestOptions" sinceVersion="6"/>
   </sbe:message>
@@ -99,6 +102,7 @@
     <field name="accountId" id="1" type="int32"/>
     <field name="requestId" id="2" type="int64"/>
     <field name="instrumentId" id="3" type="int32"/>
+    <?may-end-here?>
     <field name="targetRequestId" id="4" type="int64" sinceVersion="4"/>
     <field name="atAllSites" id="5" type="uint8" sinceVersion="4" description="1 if the target may have been sent to another site. From rules version 6, 2 if the leader has also refused the withdrawal"/>
     <field name="afterReconnection" id="6" type="flag" sinceVersion="4" description="It may repeat a mass cancel of rules version 3"/>
@@ -227,6 +231,7 @@
     <field name="instrumentId" id="2" type="int32"/>
     <field name="lotSize" id="3" type="int32"/>
     <field name="delisted" id="4" type="flag"/>
+    <?may-end-here?>
     <field name="minFillQuantity" id="5" type="int32" description="Absent from the commands of release 0.6.0"/>
   </sbe:message>
 
@@ -267,6 +272,7 @@
     <field name="instrumentId" id="3" type="int32"/>
     <field name="acceptanceTimestamp" id="4" type="int64" description="The minimum int64 for a MASS_CANCEL_APPLIED event. For an unsolicited one, the last timestamp that it covers in this site's log"/>
     <field name="followsTombstone" id="5" type="flag" description="Under rules version 5, the known targets end and no copy is logged"/>
+    <?may-end-here?>
     <field name="senderId" id="6" type="int64" sinceVersion="6"/>
   </sbe:message>
 

@@ -75,6 +75,7 @@
 
   <sbe:message name="EarlyCancels" id="3" description="Committed cancels that the receiver's backlog still holds">
     <field name="senderIncarnation" id="1" type="uint16"/>
+    <?may-end-here?>
     <field name="sequence" id="7" type="int64" sinceVersion="4" description="With fromScan, the record EarlyCancelBatch describes it"/>
     <field name="fromScan" id="8" type="uint8" sinceVersion="4"/>
     <group name="cancels" id="2">

@@ -281,6 +281,7 @@
     <field name="quantity" id="6" type="int64" description="1 to 10^15"/>
     <field name="minQuantity" id="7" type="int64" description="Smallest fill; 0 for none"/>
     <field name="suspendAfterSilenceMillis" id="8" type="int32" description="Suspend at a site that has lost contact with this one; 0 for the account's or the session's default"/>
+    <?may-end-here?>
     <field name="replacedRequestId" id="20" type="int64" sinceVersion="4"
            description="A posting that was just cancelled, and whose time priority this one keeps if it has the same open terms; else 0 or omitted"/>
     <field name="senderTag" id="21" type="senderTag" sinceVersion="5"
@@ -323,6 +324,7 @@
     <field name="quotaWaitMillis" id="9" type="int32" description="Longest wait for quota, up to 60,000; 250 is usual, and 0 never waits for quota"/>
     <field name="priceProtectionBps" id="10" type="int32" sinceVersion="3"
            description="How much worse than a price within reach a fill may be, in basis points; 10000 for no protection"/>
+    <?may-end-here?>
     <field name="replacedTimestamp" id="20" type="timestamp" sinceVersion="4"
            description="That of the first report of a cancelled order that this one replaces; else 0 or omitted"/>
     <field name="senderTag" id="21" type="senderTag" sinceVersion="5"

@@ -3,38 +3,18 @@ package dev.mulberry.engine;
 import dev.mulberry.engine.allowance.exchange.AllowanceExchange;
 import dev.mulberry.engine.allowance.exchange.AllowanceGate;
 import dev.mulberry.engine.command.AccountFirmsCommandDecoder;
-import dev.mulberry.engine.command.AdvanceFrontierCommandDecoder;
 import dev.mulberry.engine.command.AmendCommandDecoder;
+import dev.mulberry.engine.command.BlockLengths;
 import dev.mulberry.engine.command.BustCommandDecoder;
 import dev.mulberry.engine.command.CancelCommandDecoder;
-import dev.mulberry.engine.command.CloseCommandDecoder;
 import dev.mulberry.engine.command.ConfirmationCommandDecoder;
-import dev.mulberry.engine.command.ControlVersionCommandDecoder;
 import dev.mulberry.engine.command.DealerRuleCommandDecoder;
-import dev.mulberry.engine.command.DisableAccountCommandDecoder;
-import dev.mulberry.engine.command.DisconnectTimeoutCommandDecoder;
-import dev.mulberry.engine.command.EarlyCancelCommandDecoder;
-import dev.mulberry.engine.command.EarlyMassCancelCommandDecoder;
 import dev.mulberry.engine.command.EntryHeaderDecoder;
-import dev.mulberry.engine.command.FenceVoteCommandDecoder;
-import dev.mulberry.engine.command.HaltCommandDecoder;
 import dev.mulberry.engine.command.ImportCommandDecoder;
-import dev.mulberry.engine.command.InstrumentCommandDecoder;
-import dev.mulberry.engine.command.JoinSiteCommandDecoder;
 import dev.mulberry.engine.command.MassCancelCommandDecoder;
 import dev.mulberry.engine.command.MessageHeaderDecoder;
-import dev.mulberry.engine.command.OperatorCancelCommandDecoder;
-import dev.mulberry.engine.command.OperatorCutoffCommandDecoder;
-import dev.mulberry.engine.command.OperatorWithdrawalCommandDecoder;
 import dev.mulberry.engine.command.OrderCommandDecoder;
-import dev.mulberry.engine.command.PolicyCommandDecoder;
 import dev.mulberry.engine.command.PostCommandDecoder;
-import dev.mulberry.engine.command.PreOpenCommandDecoder;
-import dev.mulberry.engine.command.ProtectionTriggerCommandDecoder;
-import dev.mulberry.engine.command.ProxyJoinVoteCommandDecoder;
-import dev.mulberry.engine.command.QuoteProtectionCommandDecoder;
-import dev.mulberry.engine.command.RetireSiteCommandDecoder;
-import dev.mulberry.engine.command.SiteContactCommandDecoder;
 import dev.mulberry.engine.command.SiteSnapshotCommandDecoder;
 import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.ledger.EventLog;
@@ -283,7 +263,7 @@ final class EntryProcessor {
     /** A committed command is replayed at every start, so one that is unknown or truncated is skipped, not fatal. */
     private void applyCommand(DirectBuffer entry, int offset, int length) {
         int templateId = header.wrap(entry, offset).templateId();
-        if (header.schemaId() != EntryHeaderDecoder.SCHEMA_ID || length - HEADER_BYTES < getBlockLength(templateId)) {
+        if (header.schemaId() != EntryHeaderDecoder.SCHEMA_ID || length - HEADER_BYTES < getMinBodyLength(templateId)) {
             return;
         }
         if (templateId == ImportCommandDecoder.TEMPLATE_ID) {
@@ -386,46 +366,15 @@ final class EntryProcessor {
         return !intake.hasDeferredCancel() && log.canAppend();
     }
 
-    private int getBlockLength(int templateId) {
+    private int getMinBodyLength(int templateId) {
+        int blockLength = BlockLengths.getMinimum(templateId, header.version());
         return switch (templateId) {
-            case PostCommandDecoder.TEMPLATE_ID -> PostCommandDecoder.replacedRequestIdEncodingOffset();
-            case AmendCommandDecoder.TEMPLATE_ID -> AmendCommandDecoder.optionsEncodingOffset();
-            case OrderCommandDecoder.TEMPLATE_ID ->
-                header.version() < OrderCommandDecoder.priceProtectionBpsSinceVersion()
-                        ? OrderCommandDecoder.priceProtectionBpsEncodingOffset()
-                        : OrderCommandDecoder.replacedTimestampEncodingOffset();
-            case CancelCommandDecoder.TEMPLATE_ID -> CancelCommandDecoder.BLOCK_LENGTH;
-            case MassCancelCommandDecoder.TEMPLATE_ID -> MassCancelCommandDecoder.targetRequestIdEncodingOffset();
-            case OperatorCutoffCommandDecoder.TEMPLATE_ID -> OperatorCutoffCommandDecoder.BLOCK_LENGTH;
-            case OperatorWithdrawalCommandDecoder.TEMPLATE_ID -> OperatorWithdrawalCommandDecoder.BLOCK_LENGTH;
-            case BustCommandDecoder.TEMPLATE_ID -> BustCommandDecoder.eventHeaderLength();
-            case OperatorCancelCommandDecoder.TEMPLATE_ID -> OperatorCancelCommandDecoder.BLOCK_LENGTH;
-            case CloseCommandDecoder.TEMPLATE_ID -> CloseCommandDecoder.BLOCK_LENGTH;
-            case ImportCommandDecoder.TEMPLATE_ID -> ImportCommandDecoder.BLOCK_LENGTH;
-            case SiteSnapshotCommandDecoder.TEMPLATE_ID -> SiteSnapshotCommandDecoder.BLOCK_LENGTH;
-            case PreOpenCommandDecoder.TEMPLATE_ID -> PreOpenCommandDecoder.BLOCK_LENGTH;
-            case AccountFirmsCommandDecoder.TEMPLATE_ID ->
-                AccountFirmsCommandDecoder.BLOCK_LENGTH + AccountFirmsCommandDecoder.firmIdsHeaderLength();
-            case DealerRuleCommandDecoder.TEMPLATE_ID ->
-                DealerRuleCommandDecoder.BLOCK_LENGTH + DealerRuleCommandDecoder.exceptionFirmIdsHeaderLength();
-            case QuoteProtectionCommandDecoder.TEMPLATE_ID -> QuoteProtectionCommandDecoder.BLOCK_LENGTH;
-            case ProtectionTriggerCommandDecoder.TEMPLATE_ID -> ProtectionTriggerCommandDecoder.BLOCK_LENGTH;
-            case HaltCommandDecoder.TEMPLATE_ID -> HaltCommandDecoder.BLOCK_LENGTH;
-            case DisableAccountCommandDecoder.TEMPLATE_ID -> DisableAccountCommandDecoder.BLOCK_LENGTH;
-            case PolicyCommandDecoder.TEMPLATE_ID -> PolicyCommandDecoder.BLOCK_LENGTH;
-            case ControlVersionCommandDecoder.TEMPLATE_ID -> ControlVersionCommandDecoder.BLOCK_LENGTH;
-            case DisconnectTimeoutCommandDecoder.TEMPLATE_ID -> DisconnectTimeoutCommandDecoder.BLOCK_LENGTH;
-            case EarlyCancelCommandDecoder.TEMPLATE_ID -> EarlyCancelCommandDecoder.BLOCK_LENGTH;
-            case EarlyMassCancelCommandDecoder.TEMPLATE_ID -> EarlyMassCancelCommandDecoder.senderIdEncodingOffset();
-            case SiteContactCommandDecoder.TEMPLATE_ID -> SiteContactCommandDecoder.BLOCK_LENGTH;
-            case InstrumentCommandDecoder.TEMPLATE_ID -> InstrumentCommandDecoder.minFillQuantityEncodingOffset();
-            case AdvanceFrontierCommandDecoder.TEMPLATE_ID -> AdvanceFrontierCommandDecoder.BLOCK_LENGTH;
-            case FenceVoteCommandDecoder.TEMPLATE_ID -> FenceVoteCommandDecoder.BLOCK_LENGTH;
-            case RetireSiteCommandDecoder.TEMPLATE_ID -> RetireSiteCommandDecoder.BLOCK_LENGTH;
-            case JoinSiteCommandDecoder.TEMPLATE_ID -> JoinSiteCommandDecoder.BLOCK_LENGTH;
-            case ProxyJoinVoteCommandDecoder.TEMPLATE_ID -> ProxyJoinVoteCommandDecoder.BLOCK_LENGTH;
-            case ConfirmationCommandDecoder.TEMPLATE_ID -> ConfirmationCommandDecoder.BLOCK_LENGTH;
-            default -> RiskCommands.getBlockLength(templateId);
+            case EntryHeaderDecoder.TEMPLATE_ID -> Integer.MAX_VALUE;
+            // Their handlers read the length of the variable data without a check.
+            case BustCommandDecoder.TEMPLATE_ID,
+                    AccountFirmsCommandDecoder.TEMPLATE_ID,
+                    DealerRuleCommandDecoder.TEMPLATE_ID -> blockLength + Integer.BYTES;
+            default -> blockLength;
         };
     }
 }

@@ -27,18 +27,6 @@ final class RiskCommands {
         this.exchange = exchange;
     }
 
-    /** Returns {@link Integer#MAX_VALUE} for any other command. */
-    static int getBlockLength(int templateId) {
-        return switch (templateId) {
-            case ValueRulesCommandDecoder.TEMPLATE_ID -> ValueRulesCommandDecoder.BLOCK_LENGTH;
-            case DailyLimitCommandDecoder.TEMPLATE_ID -> DailyLimitCommandDecoder.BLOCK_LENGTH;
-            case TimeZoneCommandDecoder.TEMPLATE_ID -> TimeZoneCommandDecoder.BLOCK_LENGTH;
-            case AllowanceRefreshCommandDecoder.TEMPLATE_ID -> AllowanceRefreshCommandDecoder.BLOCK_LENGTH;
-            case AllowanceCommandDecoder.TEMPLATE_ID -> AllowanceCommandDecoder.BLOCK_LENGTH;
-            default -> Integer.MAX_VALUE;
-        };
-    }
-
     /** Applies the command whose header is at {@code offset}, and returns false if it is none of these. */
     boolean tryApply(int templateId, DirectBuffer buffer, int offset) {
         switch (templateId) {

@@ -43,7 +43,9 @@ public final class Frame {
     public <T extends MessageDecoderFlyweight> T decode(T decoder) {
         int blockLength = header.blockLength();
         int bodyLength = message.capacity() - MessageHeaderDecoder.ENCODED_LENGTH;
-        int minBlockLength = getMinBlockLength(decoder);
+        int minBlockLength = header.version() >= MessageHeaderDecoder.SCHEMA_VERSION
+                ? decoder.sbeBlockLength()
+                : BlockLengths.getMinimum(decoder.sbeTemplateId(), header.version());
         if (blockLength < minBlockLength || blockLength > bodyLength) {
             throw new MalformedFrameException("message " + header.templateId() + " has blockLength " + blockLength
                     + " and " + bodyLength + " body bytes, expected at least " + minBlockLength);
@@ -51,35 +53,5 @@ public final class Frame {
         decoder.wrap(message, MessageHeaderDecoder.ENCODED_LENGTH, blockLength, header.version());
         MessageBounds.checkLength(decoder);
         return decoder;
-    }
-
-    /** A sender of an older schema version omits the fields that were appended since. */
-    private int getMinBlockLength(MessageDecoderFlyweight decoder) {
-        if (header.version() >= MessageHeaderDecoder.SCHEMA_VERSION) {
-            return decoder.sbeBlockLength();
-        }
-        int version = header.version();
-        return switch (decoder.sbeTemplateId()) {
-            case OrderDecoder.TEMPLATE_ID ->
-                version < OrderDecoder.priceProtectionBpsSinceVersion()
-                        ? OrderDecoder.priceProtectionBpsEncodingOffset()
-                        : OrderDecoder.replacedTimestampEncodingOffset();
-            case PostDecoder.TEMPLATE_ID -> PostDecoder.replacedRequestIdEncodingOffset();
-            case AmendDecoder.TEMPLATE_ID -> AmendDecoder.senderTagEncodingOffset();
-            case MassCancelDecoder.TEMPLATE_ID ->
-                version < MassCancelDecoder.ageMillisSinceVersion()
-                        ? MassCancelDecoder.ageMillisEncodingOffset()
-                        : MassCancelDecoder.senderIdEncodingOffset();
-            case RequestStatusQueryDecoder.TEMPLATE_ID ->
-                version < RequestStatusQueryDecoder.minTimestampSinceVersion()
-                        ? RequestStatusQueryDecoder.minTimestampEncodingOffset()
-                        : decoder.sbeBlockLength();
-            case SubscribeReportsDecoder.TEMPLATE_ID -> SubscribeReportsDecoder.startTimestampEncodingOffset();
-            case HeartbeatDecoder.TEMPLATE_ID -> HeartbeatDecoder.referenceTimestampEncodingOffset();
-            case LogonAcceptedDecoder.TEMPLATE_ID -> LogonAcceptedDecoder.referenceTimestampEncodingOffset();
-            case ExecutionReportDecoder.TEMPLATE_ID -> ExecutionReportDecoder.senderTagEncodingOffset();
-            case MassCancelAcceptedDecoder.TEMPLATE_ID -> MassCancelAcceptedDecoder.repeatedEncodingOffset();
-            default -> decoder.sbeBlockLength();
-        };
     }
 }

@@ -36,7 +36,6 @@ class OlderSchemaTest {
                 .isEqualTo(BooleanType.NULL_VAL);
     }
 
-    /** {@link Frame} lists the messages that have grown, and a field that is appended without an entry breaks them. */
     @Test
     void everyMessageOfRelease060Decodes() throws Exception {
         Element schema = DocumentBuilderFactory.newInstance()

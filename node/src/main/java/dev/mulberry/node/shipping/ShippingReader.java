@@ -4,6 +4,7 @@ import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.engine.PendingCancel;
 import dev.mulberry.engine.PendingMassCancel;
 import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.node.shipping.codec.BlockLengths;
 import dev.mulberry.node.shipping.codec.CancelAcknowledgementDecoder;
 import dev.mulberry.node.shipping.codec.EarlyCancelsDecoder;
 import dev.mulberry.node.shipping.codec.EarlyMassCancelsDecoder;
@@ -45,31 +46,35 @@ final class ShippingReader {
         int blockLength = header.wrap(buffer, offset).blockLength();
         int tailLength = length - MessageHeaderDecoder.ENCODED_LENGTH - blockLength;
         int templateId = header.templateId();
-        if (tailLength < 0) {
+        if (tailLength < 0 || blockLength < BlockLengths.getMinimum(templateId, MessageHeaderDecoder.SCHEMA_VERSION)) {
             return;
         }
-        if (templateId == EventBatchDecoder.TEMPLATE_ID && blockLength >= EventBatchDecoder.BLOCK_LENGTH) {
-            batch.wrapAndApplyHeader(buffer, offset, header);
-            readEventBatch(handler, source, tailLength - EventBatchDecoder.eventsHeaderLength());
-        } else if (templateId == HeartbeatDecoder.TEMPLATE_ID && blockLength >= HeartbeatDecoder.BLOCK_LENGTH) {
-            heartbeat.wrapAndApplyHeader(buffer, offset, header);
-            handler.onHeartbeat(source, readHeartbeat());
-        } else if (templateId == EarlyCancelsDecoder.TEMPLATE_ID
-                && blockLength >= EarlyCancelsDecoder.sequenceEncodingOffset()) {
-            earlyCancels.wrapAndApplyHeader(buffer, offset, header);
-            readEarlyCancels(handler, source, tailLength - EarlyCancelsDecoder.CancelsDecoder.HEADER_SIZE);
-        } else if (templateId == CancelAcknowledgementDecoder.TEMPLATE_ID
-                && blockLength >= CancelAcknowledgementDecoder.BLOCK_LENGTH) {
-            CancelAcknowledgementDecoder acknowledgement =
-                    new CancelAcknowledgementDecoder().wrapAndApplyHeader(buffer, offset, header);
-            handler.onCancelAcknowledgement(source, acknowledgement.sequence(), acknowledgement.fromScan() != 0);
-        } else if (templateId == EarlyMassCancelsDecoder.TEMPLATE_ID
-                && blockLength >= EarlyMassCancelsDecoder.BLOCK_LENGTH) {
-            readEarlyMassCancels(
-                    handler,
-                    source,
-                    new EarlyMassCancelsDecoder().wrapAndApplyHeader(buffer, offset, header),
-                    tailLength - MassCancelsDecoder.HEADER_SIZE);
+        switch (templateId) {
+            case EventBatchDecoder.TEMPLATE_ID -> {
+                batch.wrapAndApplyHeader(buffer, offset, header);
+                readEventBatch(handler, source, tailLength - EventBatchDecoder.eventsHeaderLength());
+            }
+            case HeartbeatDecoder.TEMPLATE_ID -> {
+                heartbeat.wrapAndApplyHeader(buffer, offset, header);
+                handler.onHeartbeat(source, readHeartbeat());
+            }
+            case EarlyCancelsDecoder.TEMPLATE_ID -> {
+                earlyCancels.wrapAndApplyHeader(buffer, offset, header);
+                readEarlyCancels(handler, source, tailLength - EarlyCancelsDecoder.CancelsDecoder.HEADER_SIZE);
+            }
+            case CancelAcknowledgementDecoder.TEMPLATE_ID -> {
+                CancelAcknowledgementDecoder acknowledgement =
+                        new CancelAcknowledgementDecoder().wrapAndApplyHeader(buffer, offset, header);
+                handler.onCancelAcknowledgement(source, acknowledgement.sequence(), acknowledgement.fromScan() != 0);
+            }
+            case EarlyMassCancelsDecoder.TEMPLATE_ID -> {
+                readEarlyMassCancels(
+                        handler,
+                        source,
+                        new EarlyMassCancelsDecoder().wrapAndApplyHeader(buffer, offset, header),
+                        tailLength - MassCancelsDecoder.HEADER_SIZE);
+            }
+            default -> {}
         }
     }
 
