@@ -257,6 +257,7 @@
 
 - [A change on both sides of a cut ran again if its end came in a later batch](operator-changes/change-and-end-in-separate-batches.md)
 - [The list of changes kept the time of a wrong clock](operator-changes/change-time-of-wrong-clock.md)
+- [The checker took a rolled-back site's close for one that the others already had](operator-changes/checker-counted-rolled-back-close.md)
 - [A close or disable spared orders from before clocks were set back](operator-changes/close-before-setback-is-noticed.md)
 - [A close or disable that is given without reference time can be misdated](operator-changes/close-without-reference-time.md)
 - [A disabled operator kept its rights](operator-changes/disabled-operator.md)

@@ -15,6 +15,7 @@ import dev.mulberry.simulator.check.TimestampChecker.ViewKey;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -39,6 +40,10 @@ final class OperatorChangeChecker {
             int rulesVersion,
             RestrictionVersion minVersion,
             RestrictionVersion maxVersion) {
+        int getSite() {
+            return committed.id().origin();
+        }
+
         boolean isInScope(OperatorCommand command) {
             Event event = committed.event();
             return command.scope.coversRequest(event.getAccountId(), event.getType() == EventType.POSTED);
@@ -128,7 +133,7 @@ final class OperatorChangeChecker {
         if (!mergedVersion.equals(dueVersion)) {
             dueVersions.put(view, mergedVersion);
             RestrictionVersion siteVersion = commands.readVersion(view.site());
-            for (OperatorCommand command : commands.getChanges()) {
+            for (OperatorCommand command : commands.listChangesAt(view.site())) {
                 require(
                         command.hasFailed || !command.isIncludedIn(version) || !command.isAbsentFrom(siteVersion),
                         "%s applied %s before %s, which preceded it",
@@ -165,7 +170,7 @@ final class OperatorChangeChecker {
                 "order filled after the close: %s",
                 fill);
         RestrictionVersion dueVersion = dueVersions.getOrDefault(view, RestrictionVersion.INITIAL);
-        for (OperatorCommand command : commands.getChanges()) {
+        for (OperatorCommand command : commands.listChangesAt(view.site())) {
             if (!command.hasFailed && command.isIncludedIn(dueVersion)) {
                 Stream.of(order, posting)
                         .filter(Objects::nonNull)
@@ -183,7 +188,7 @@ final class OperatorChangeChecker {
     private boolean mustEnd(OperatorCommand command, Start start) {
         boolean hasId = command.hasId && start.rulesVersion() >= OperatorCommand.ID_RULES_VERSION;
         return start.isInScope(command)
-                && commands.findSameChange(command)
+                && commands.findSameChange(command, start.getSite())
                         .allMatch(same -> start.trueWallNanos() < same.sendNanos
                                 || (hasId && same.isAbsentFrom(start.maxVersion())));
     }
@@ -191,7 +196,7 @@ final class OperatorChangeChecker {
     private boolean mayEnd(OperatorCommand command, Start start) {
         return start.isInScope(command)
                 && !command.isIncludedIn(start.minVersion())
-                && commands.findSameChange(command)
+                && commands.findSameChange(command, start.getSite())
                         .noneMatch(same -> !same.hasFailed && same.isIncludedIn(start.minVersion()));
     }
 
@@ -199,9 +204,10 @@ final class OperatorChangeChecker {
         Start start = starts.get(target);
         boolean mayBeDisconnect =
                 end.event().getType() != EventType.ORDER_EXPIRED && disconnects.hasSession(target.accountId());
+        List<OperatorCommand> changes = commands.listChangesAt(end.id().origin());
         if (start == null
-                || (!mayBeDisconnect && commands.getChanges().stream().noneMatch(start::isInScope))
-                || commands.getChanges().stream().anyMatch(command -> mayEnd(command, start))
+                || (!mayBeDisconnect && changes.stream().noneMatch(start::isInScope))
+                || changes.stream().anyMatch(command -> mayEnd(command, start))
                 || hasOtherCause(target, start.committed(), shard)) {
             return;
         }

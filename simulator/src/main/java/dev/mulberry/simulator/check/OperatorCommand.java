@@ -35,6 +35,9 @@ final class OperatorCommand {
 
     boolean hasFailed;
 
+    /** Whether a rolled-back site gave the change a sequence number that another site already has. No other site imports it. */
+    boolean reusesSequence;
+
     OperatorCommand(int site, Scope scope, String id, boolean hasId, long sendNanos, RestrictionVersion versionAtSend) {
         this.site = site;
         this.scope = scope;
@@ -52,6 +55,10 @@ final class OperatorCommand {
         return first.withChange(0, second.sequenceA())
                 .withChange(1, second.sequenceB())
                 .withChange(2, second.sequenceC());
+    }
+
+    boolean canReachSite(int otherSite) {
+        return !reusesSequence || otherSite == site;
     }
 
     /** Returns whether {@code version} certainly includes any change that this attempt has made. */

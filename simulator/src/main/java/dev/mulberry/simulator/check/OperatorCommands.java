@@ -95,14 +95,20 @@ public final class OperatorCommands {
         return changes;
     }
 
+    /** Returns the closes and disables that {@code site} has or may get. */
+    List<OperatorCommand> listChangesAt(int site) {
+        return changes.stream().filter(command -> command.canReachSite(site)).toList();
+    }
+
     /** Returns a version that the shard has certainly applied. */
     RestrictionVersion getAppliedVersion(ViewKey view) {
         return appliedVersions.getOrDefault(view, RestrictionVersion.INITIAL);
     }
 
-    /** Returns {@code command} and the other attempts with its scope and id. */
-    Stream<OperatorCommand> findSameChange(OperatorCommand command) {
+    /** Returns {@code command} and the other attempts with its scope and id, as far as {@code site} may get them. */
+    Stream<OperatorCommand> findSameChange(OperatorCommand command, int site) {
         return changes.stream()
+                .filter(other -> other.canReachSite(site))
                 .filter(other -> other.equals(command)
                         || (command.hasId
                                 && other.hasId
@@ -140,7 +146,7 @@ public final class OperatorCommands {
     }
 
     private void recordData(int site, ReferenceData data) {
-        scheduledCloses.addCloses(data, changes);
+        scheduledCloses.addCloses(data, dataBySite, changes);
         // A replacement lacks the changes that were lost with its predecessor, and can have others.
         Comparator<ReferenceData> incarnationOrder = Comparator.comparingInt(
                 candidate -> candidate.getSiteState(site).incarnation());

@@ -15,6 +15,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -47,8 +48,12 @@ final class ScheduledCloses {
         return !loads.isEmpty();
     }
 
-    /** Appends the scheduled closes that are new in {@code data} to {@code commands}. */
-    void addCloses(ReferenceData data, List<OperatorCommand> commands) {
+    /**
+     * Appends the scheduled closes that are new in {@code data} to {@code commands}.
+     *
+     * @param earlierDataBySite the newest data of each site before {@code data}
+     */
+    void addCloses(ReferenceData data, Map<Integer, ReferenceData> earlierDataBySite, List<OperatorCommand> commands) {
         if (loads.isEmpty()) {
             return;
         }
@@ -66,7 +71,7 @@ final class ScheduledCloses {
                                                 && command.sendNanos > 0),
                         "neither an operator nor the schedule gave %s",
                         cutoff);
-                id.ifPresent(text -> commands.add(createCommand(cutoff, scope, text)));
+                id.ifPresent(text -> commands.add(createCommand(cutoff, scope, text, earlierDataBySite)));
             }
         }
     }
@@ -90,7 +95,11 @@ final class ScheduledCloses {
                 .findFirst();
     }
 
-    private static OperatorCommand createCommand(OperatorCutoff cutoff, OperatorCommand.Scope scope, String id) {
+    private static OperatorCommand createCommand(
+            OperatorCutoff cutoff,
+            OperatorCommand.Scope scope,
+            String id,
+            Map<Integer, ReferenceData> earlierDataBySite) {
         int site = cutoff.operatorSite();
         OperatorCommand command = new OperatorCommand(
                 site,
@@ -100,6 +109,9 @@ final class ScheduledCloses {
                 /* sendNanos= */ 0,
                 RestrictionVersion.INITIAL.withChange(site, cutoff.sequence() - 1));
         command.versionAtAnswer = RestrictionVersion.INITIAL.withChange(site, cutoff.sequence());
+        command.reusesSequence = earlierDataBySite.entrySet().stream()
+                .anyMatch(entry -> entry.getKey() != site
+                        && command.isIncludedIn(entry.getValue().getRestrictionVersion()));
         return command;
     }
 }

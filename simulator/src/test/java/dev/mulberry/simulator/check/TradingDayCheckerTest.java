@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Shows the checkers of the trading day events that a real shard has not logged, and commands that they were not told of. */
@@ -94,11 +95,11 @@ class TradingDayCheckerTest {
         closes.recordLoad(night.createSchedule().encodeRows(), getWallNanos());
         loadSchedule();
         simulation.runFor(Duration.ofSeconds(16));
-        closes.addCloses(getReferenceData(), commands);
+        closes.addCloses(getReferenceData(), Map.of(), commands);
         assertThat(commands).hasSize(1);
 
         runCommand("close", "");
-        assertThatThrownBy(() -> closes.addCloses(getReferenceData(), commands))
+        assertThatThrownBy(() -> closes.addCloses(getReferenceData(), Map.of(), commands))
                 .hasMessageContaining("neither an operator nor the schedule gave");
     }
 

@@ -13,11 +13,14 @@ import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.TimeInForce;
 import dev.mulberry.protocol.TradingSchedule;
+import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.check.TrackedRequest;
+import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Links;
 import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.simulator.workload.ShortNight;
 import dev.mulberry.simulator.workload.SimulatedClient;
+import dev.mulberry.storage.file.MemoryFileSystem;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -339,6 +342,35 @@ class TradingDayScenarioTest extends OperatorScenario {
         upgradeLastNode();
         healLinks();
         assertThat(loadSchedule("b", schedule)).contains("The scheduled phase is open");
+    }
+
+    @Test
+    void closeEndsAnOrderAlthoughARolledBackSiteCommitsItsCopyUnderAnOldSequenceNumber() {
+        startCluster(new Simulation(
+                new ClusterSettings(List.of(3, 3, 3), 3, 1, /* hasNtp= */ true, ClusterSettings.DEFAULT.nodeSettings()),
+                1,
+                null));
+        ShortNight night = loadNight(5, 1, 1);
+        runForMillis(300);
+        List<SimulatedNode> rolledBackNodes = simulation.getNodes("b");
+        List<MemoryFileSystem> backups = copyDisks(rolledBackNodes);
+        runCommand("b", "halt", getInstrument().symbol());
+        runCommand("b", "resume", getInstrument().symbol());
+        TrackedRequest<Order> order = simulation.awaitOutcome(connectTrader("c")
+                .send(id -> Order.buy(id, getInstrument(), SimulatedClient.DEFAULT_PRICE, 1)
+                        .withTimeInForce(TimeInForce.DAY)));
+        dropMessages(Links.around("b"));
+        simulation.declareSiteLost("b");
+        restoreDisks(rolledBackNodes, backups, /* isRebooted= */ true);
+        attestSite("b");
+        // Site b then commits its copy first.
+        simulation.getNodes("c").forEach(node -> node.setDiskLatency(Duration.ofMillis(10)));
+
+        runUntilMillisAfter(night.closeTime(), 500);
+
+        assertThat(order.getReason()).isEqualTo(Reason.HALTED);
+        rolledBackNodes.forEach(SimulatedNode::kill);
+        simulation.awaitResult(simulation.getOperator("a").retireSite("b"));
     }
 
     private ShortNight loadNight(int delaySeconds, int closedSeconds, int preOpenSeconds) {
