@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.regex.Pattern;
 import org.agrona.IoUtil;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,9 +49,10 @@ import picocli.CommandLine.Spec;
                 "Trades on three sites under faults, and checks what the clients saw against docs/concepts/guarantees.md."
                         + " Exits with 1 if a rule is violated or a node exits unexpectedly.")
 public final class AuditCommand implements Callable<Integer> {
-    private static final int MAX_JOIN_ATTEMPTS = 8;
+    private static final int MAX_COMMAND_ATTEMPTS = 8;
     private static final int MIN_STALLED_REQUESTS_PER_SECOND = 100;
     private static final Logger LOG = LoggerFactory.getLogger(AuditCommand.class);
+    private static final Pattern TRANSIENT_FAILURE = Pattern.compile("are not closed|UNAVAILABLE|OUTCOME_UNKNOWN");
     private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
 
     private enum Site {
@@ -281,20 +283,21 @@ public final class AuditCommand implements Callable<Integer> {
         run.exportAtSite(site);
         faults.destroySite(site, isolationWallNanos);
         run.moveFixGateway(survivor);
-        operator.runOperatorCommand("site.retire", Protocol.formatSite(site)).join();
+        runSiteCommand(operator, "site.retire", site, MAX_COMMAND_ATTEMPTS).join();
         if (replacesSite) {
-            joinSite(operator, site, MAX_JOIN_ATTEMPTS).join();
+            runSiteCommand(operator, "site.join", site, MAX_COMMAND_ATTEMPTS).join();
             faults.startReplacement(site, run.getRecorder().getInitialIncarnation(site) + 1);
         }
     }
 
-    /** A node refuses the join if the retired site's logs take longer to close than it waits. */
-    private static CompletableFuture<String> joinSite(Session operator, int site, int attemptCount) {
-        CompletableFuture<String> result = operator.runOperatorCommand("site.join", Protocol.formatSite(site));
-        return result.exceptionallyCompose(
-                failure -> attemptCount > 1 && failure.toString().contains("are not closed")
-                        ? joinSite(operator, site, attemptCount - 1)
-                        : result);
+    /** A command fails if the control leader changes, and a join if the retired site's logs take longer to close than the node waits. */
+    private static CompletableFuture<String> runSiteCommand(
+            Session operator, String command, int site, int attemptCount) {
+        CompletableFuture<String> result = operator.runOperatorCommand(command, Protocol.formatSite(site));
+        return result.exceptionallyCompose(failure -> attemptCount > 1
+                        && TRANSIENT_FAILURE.matcher(failure.toString()).find()
+                ? runSiteCommand(operator, command, site, attemptCount - 1)
+                : result);
     }
 
     private void startLoad(AuditRun run, int fixSite, Path directory) throws IOException, InterruptedException {

@@ -53,8 +53,8 @@ final class ControlRecorder {
     private static final QuoteLimit QUOTE_LIMIT = new QuoteLimit(40_000, Duration.ofSeconds(5));
     private static final Set<Integer> ALL_SITES = Set.of(0, 1, 2);
 
-    /** About half of the firm's demand, so that its orders meet the limit throughout the run. */
-    private static final long LIMIT_INCREMENT = 50_000;
+    /** Below the firm's demand even with {@link ScheduleCycle}, so that its orders meet the limit throughout the run. */
+    private static final long LIMIT_INCREMENT = 8_000;
 
     private static final Duration LIMIT_INTERVAL = Duration.ofSeconds(3);
     private static final long HIGH_LIMIT = 1_000_000_000;
