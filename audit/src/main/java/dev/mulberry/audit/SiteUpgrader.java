@@ -27,7 +27,7 @@ import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Upgrades a local cluster that started on the previous release, by the procedure of docs/operating/placement.md. */
+/** Upgrades a local cluster that started on the previous release, by the procedure of docs/operating/upgrading.md. */
 record SiteUpgrader(LocalCluster cluster, Recorder recorder) {
     private static final Logger LOG = LoggerFactory.getLogger(SiteUpgrader.class);
     private static final Duration STEP_TIMEOUT = Duration.ofMinutes(2);

@@ -1,2 +1,2 @@
-/** The audit command and its fault injection. docs/concepts/guarantees.md describes the method. */
+/** The audit command and its fault injection. docs/internals/audit.md describes the method. */
 package dev.mulberry.audit;
