@@ -82,6 +82,7 @@ describes its own time. The [manual](../docs/README.md) describes today's produc
 | **The order path** | | |
 | [When does a loop send and propose?](decisions/pacing.md) | At paced intervals, in a pipeline of stages | Yes, with [other intervals](decisions/loop-scheduling.md) |
 | [What paces a busy shard loop?](decisions/commit-rounds.md) | Its log: one proposal and one packet per peer for each write | Yes |
+| [May a loop leave its CPU?](decisions/preferred-cpu.md) | While another thread occupies it; a second thread moves it back | Yes |
 | [How are the threads of a node scheduled?](decisions/loop-scheduling.md) | No loop spins, followers use the loops' idle time, and intervals follow the round trip | Yes |
 | [What does a shard loop do first?](decisions/apply-scheduling.md) | Raft, then the entries that clients await | Yes |
 | [How do thousands of sessions reconnect?](decisions/handshake-queue.md) | Through a queue in the node and a limit in the client | Yes |

@@ -68,7 +68,7 @@ public final class LoopGroup {
         for (int index = 0; index < loopCpus.size(); index++) {
             LoopThread thread = threads.get(index);
             int cpu = loopCpus.get(index);
-            thread.execute(() -> thread.dedicateCpu(cpu, nodeCpus));
+            thread.execute(() -> thread.dedicateCpu(cpu, backgroundCpus, nodeCpus));
         }
     }
 

@@ -9,8 +9,8 @@ import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.LoopRole;
 import dev.mulberry.node.runtime.Stage;
 import dev.mulberry.node.runtime.Transport;
-import dev.mulberry.server.os.CpuAffinity;
 import dev.mulberry.server.os.Posix;
+import dev.mulberry.server.os.PreferredCpu;
 import dev.mulberry.server.os.SystemTimeSource;
 import dev.mulberry.server.trace.LoopTracer;
 import dev.mulberry.storage.BackgroundExecutor;
@@ -325,8 +325,8 @@ public final class LoopThread implements LoopContext, Transport {
     }
 
     /** Moves the thread to {@code cpu}, and its apply thread to the idle time of {@code nodeCpus}. Call on this thread. */
-    void dedicateCpu(int cpu, List<Integer> nodeCpus) {
-        if (!CpuAffinity.restrictCurrentThread(List.of(cpu))) {
+    void dedicateCpu(int cpu, List<Integer> backgroundCpus, List<Integer> nodeCpus) {
+        if (!PreferredCpu.assignToCurrentThread(cpu, backgroundCpus)) {
             LOGGER.warn("CPU {} is not available to this process, so this loop shares the others", cpu);
         } else if (applyThread != null) {
             applyThread.useIdleTime(cpu, nodeCpus);

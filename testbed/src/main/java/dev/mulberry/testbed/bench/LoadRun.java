@@ -189,8 +189,9 @@ final class LoadRun {
     private void leaveCpusOfNodes(LoadGenerator generator) {
         if (target instanceof LocalTarget) {
             List<Integer> generatorCpus = CpuLayout.getGeneratorCpus(target.getConfiguration());
-            CpuAffinity.restrictAllThreads(CpuLayout.getBackgroundCpus(target.getConfiguration()));
-            generator.dedicateCpus(generatorCpus);
+            List<Integer> backgroundCpus = CpuLayout.getBackgroundCpus(target.getConfiguration());
+            CpuAffinity.restrictAllThreads(backgroundCpus);
+            generator.dedicateCpus(generatorCpus, backgroundCpus);
         }
     }
 

@@ -171,9 +171,9 @@ public final class LoadGenerator implements AutoCloseable {
     }
 
     /** Gives each event loop one of {@code cpus}, as far as they go. */
-    public void dedicateCpus(List<Integer> cpus) {
+    public void dedicateCpus(List<Integer> cpus, List<Integer> fallbackCpus) {
         for (int index = 0; index < Math.min(cpus.size(), loops.size()); index++) {
-            loops.get(index).dedicateCpu(cpus.get(index));
+            loops.get(index).dedicateCpu(cpus.get(index), fallbackCpus);
         }
     }
 

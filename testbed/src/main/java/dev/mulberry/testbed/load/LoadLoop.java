@@ -6,8 +6,8 @@ import dev.mulberry.client.session.LeaderRoute;
 import dev.mulberry.client.session.Prefetcher;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Protocol;
-import dev.mulberry.server.os.CpuAffinity;
 import dev.mulberry.server.os.Posix;
+import dev.mulberry.server.os.PreferredCpu;
 import dev.mulberry.server.trace.LoopTracer;
 import dev.mulberry.testbed.record.RequestTable;
 import dev.mulberry.testbed.record.Response;
@@ -105,9 +105,9 @@ final class LoadLoop {
                 getEventLoop());
     }
 
-    void dedicateCpu(int cpu) {
+    void dedicateCpu(int cpu, List<Integer> fallbackCpus) {
         if (getUnsentCount() > 0) {
-            getEventLoop().execute(() -> CpuAffinity.restrictCurrentThread(List.of(cpu)));
+            getEventLoop().execute(() -> PreferredCpu.assignToCurrentThread(cpu, fallbackCpus));
         }
     }
 
