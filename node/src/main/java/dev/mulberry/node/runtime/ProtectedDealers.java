@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,10 +27,17 @@ public final class ProtectedDealers {
 
     /** The shared state of one account. It stays when the protection is removed. */
     public static final class Dealer {
+        private static final AtomicLongFieldUpdater<Dealer> UNCOLLECTED_VALUE =
+                AtomicLongFieldUpdater.newUpdater(Dealer.class, "uncollectedValue");
+
         private final int accountId;
-        private final AtomicLong uncollectedValue = new AtomicLong();
         private final AtomicInteger triggerCount = new AtomicInteger();
         private volatile QuoteProtectionSetting setting = QuoteProtectionSetting.NONE;
+
+        // A fill reads only these fields, which saves the cache misses of the setting and of an AtomicLong.
+        private volatile long maxValue;
+        private volatile long maxFillAgeNanos;
+        private volatile long uncollectedValue;
 
         private Dealer(int accountId) {
             this.accountId = accountId;
@@ -50,7 +57,13 @@ public final class ProtectedDealers {
         }
 
         public long collectValue() {
-            return uncollectedValue.get() == 0 ? 0 : uncollectedValue.getAndSet(0);
+            return uncollectedValue == 0 ? 0 : UNCOLLECTED_VALUE.getAndSet(this, 0);
+        }
+
+        private void applySetting(QuoteProtectionSetting newSetting) {
+            setting = newSetting;
+            maxFillAgeNanos = TimeUnit.MILLISECONDS.toNanos(newSetting.intervalMillis()) + MAX_CLOCK_DIFFERENCE_NANOS;
+            maxValue = newSetting.maxValue();
         }
     }
 
@@ -72,7 +85,7 @@ public final class ProtectedDealers {
         settingsByAccountId.forEach((accountId, setting) -> {
             Dealer existing = findDealer(accountId);
             Dealer dealer = existing != null ? existing : new Dealer(accountId);
-            dealer.setting = setting;
+            dealer.applySetting(setting);
             newDealersById[accountId] = dealer;
             newDealers.add(dealer);
         });
@@ -108,7 +121,7 @@ public final class ProtectedDealers {
     public void raiseTriggerCount(Dealer dealer, int triggerCount) {
         if (dealer.triggerCount.get() < triggerCount
                 && dealer.triggerCount.getAndAccumulate(triggerCount, Math::max) < triggerCount) {
-            dealer.uncollectedValue.set(0);
+            dealer.uncollectedValue = 0;
             triggerVersion.incrementAndGet();
             wakeControlLoop();
         }
@@ -131,19 +144,18 @@ public final class ProtectedDealers {
     }
 
     private void recordFill(Dealer dealer, Event fill, ShardEngine engine) {
-        QuoteProtectionSetting setting = dealer.setting;
-        long maxAgeNanos = TimeUnit.MILLISECONDS.toNanos(setting.intervalMillis()) + MAX_CLOCK_DIFFERENCE_NANOS;
-        if (setting.maxValue() == 0 || fill.getWallNanos() + maxAgeNanos < engine.getEntryWallNanos()) {
+        long maxValue = dealer.maxValue;
+        if (maxValue == 0 || fill.getWallNanos() + dealer.maxFillAgeNanos < engine.getEntryWallNanos()) {
             return;
         }
         long value = Math.min(
                 engine.getControls()
                         .computeValue(
                                 fill.getInstrumentId(), fill.get(EventField.PRICE), fill.get(EventField.QUANTITY)),
-                setting.maxValue());
-        long uncollected = dealer.uncollectedValue.accumulateAndGet(
-                value, (sum, added) -> Math.min(sum + added, Values.MAX_LIMIT));
-        if (uncollected >= setting.maxValue() / URGENT_DIVISOR) {
+                maxValue);
+        long uncollected = Dealer.UNCOLLECTED_VALUE.accumulateAndGet(
+                dealer, value, (sum, added) -> Math.min(sum + added, Values.MAX_LIMIT));
+        if (uncollected >= maxValue / URGENT_DIVISOR) {
             wakeControlLoop();
         }
     }
