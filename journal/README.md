@@ -119,6 +119,7 @@ describes its own time. The [manual](../docs/README.md) describes today's produc
 - [Loops spin on CPUs of their own](measurements/dedicated-cpus.md)
 - [The engine's cost per request](measurements/engine-speed.md)
 - [What the engine costs in the cluster](measurements/engine-in-the-cluster.md)
+- [What the venue controls cost](measurements/venue-controls.md)
 - [What a request costs a gateway loop](measurements/gateway-cost.md)
 - [A second thread for a busy gateway loop](measurements/gateway-capacity.md)
 - [The load generator's own delay](measurements/generator-tail.md)

@@ -53,6 +53,11 @@ close a retired site's logs within an hour of each other. Without any handover, 
 They are not counted. Their fills happen at any site from quota that is already there, so the value would have to be reserved when the posting is accepted. Dealers quote many
 times what they trade, so a limit that allows their quotes would not limit their trades.
 
+Counting them at the fill instead would make each posting's quota usable only where its firm has allowance. Every sum of a book would then overstate what an order
+can fill, and a trader would wait or fail for a dealer's limit. So the limit stays one on orders, as a broker's credit threshold is, and dealers have quote protection.
+The risk was that an operator believes otherwise. A firm without a trader was already refused, but one with both roles was told only that it "has max_daily_value", and
+a dealer account could be added later. `firms limit`, `accounts load` and `firms list` now name each such firm.
+
 ## Value
 
 `price_type` defaults to `unit`. If an operator forgets it for a bond, limits are 100 times too strict, and the first refusal says "per unit". The other default would

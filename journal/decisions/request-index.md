@@ -20,6 +20,9 @@ magnitude, so a process with a counter does not spoil the clock ids of another.
 A fill refers to its posting, so a dealer's range reaches back to its oldest posting that traded. A search for an id of that dealer scans the ranges
 in which an older posting still traded.
 
+An operator's `explain` may name no account, and at first scanned the instrument's whole history. It now passes over a range in which no account's
+pair spans the id. One dealer with an old posting that still trades keeps its ranges from being skipped.
+
 Writing the index with each block would have cost every replica time at the peak. It is built by reading the segments again, while the node is under 30% busy.
 A busy node builds only what lies over 16 million events back. That also indexes the history of earlier releases.
 

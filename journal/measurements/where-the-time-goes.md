@@ -191,7 +191,7 @@ Runs of 30 s end before those seconds. These are of e9c4ba66 with the shipping t
 | The same kill at 100,000 orders/s | 0.03 | 159.4 | 2.93 | 15.6 | 0 | 78 |
 
 The controls add 4.2% to the host's CPU time and 5 to 6.5% to the useful time, but saturated loops understate that. Their p99 comes from the first two to four seconds, in which the leaders were computing; the refusals
-probably do too. We suspect code that the warm-up never compiled, or the first grants of allowance, and traced neither. The kills predate [a fix of the election](../bugs/nodes/late-append-postpones-election.md).
+probably do too. The cause was [code that the warm-up never compiled](venue-controls.md). The kills predate [a fix of the election](../bugs/nodes/late-append-postpones-election.md).
 
 ## The stalls
 
