@@ -35,4 +35,7 @@ Bytes read in `RecoveryCostTest`, with segments of 8 KiB and clock ids:
 | 20,000 | 166,368 | 10,874 | 3,308 | 13,738 | 29,432 |
 | 200,000 | 1,673,194 | 11,966 | 2,790 | 10,460 | 20,019 |
 
+`ReadBenchmark` read an order's history in 0.08 s, and in 0.3 s at ten times the size. That read names its account, so it already used the index. The smallest range has
+262,144 events, about the length of the longest log of that run, so nearly all of it was scanned. The time should stop growing there; no larger cluster was timed.
+
 A start still lists the names of all files: about 2,500 segments and 4,000 index files per billion events.
