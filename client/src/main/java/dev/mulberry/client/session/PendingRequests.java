@@ -2,7 +2,6 @@ package dev.mulberry.client.session;
 
 import dev.mulberry.client.model.Amend;
 import dev.mulberry.client.model.Cancel;
-import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Request;
@@ -19,16 +18,12 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes each request from its submission to its first answer. The first report proves that a request is logged, and the
  * report stream delivers the rest, so only {@link OpenRequests} keeps anything after it.
- *
- * <p>An unlogged rejection covers only the copy that it answers. Once a copy has been lost with its connection, a
- * rejection of the next copy does not show that the request changed nothing, and is never reported as if it did.
  */
 final class PendingRequests {
     /** A scan visits every request, so it must be rare: an overloaded session has to read its answers. */
@@ -36,12 +31,12 @@ final class PendingRequests {
 
     private final OpenRequests openRequests = new OpenRequests();
     private final PendingRequestTable table;
-    private final UncertainRequests uncertainRequests;
     private final ResendDetector resendDetector;
     private final RefusalReporter refusals;
     private final SenderTags tags;
     private final MassCancelSender massCancels;
     private final RequestSender sender;
+    private final RequestRecovery recovery;
     private final SessionListener listener;
     private final long timeoutNanos;
     private long nextScanNanos;
@@ -70,7 +65,7 @@ final class PendingRequests {
         resendDetector = new ResendDetector(options);
         tags = new SenderTags(senderId);
         Runnable onStateAdded = () -> hasRecoveryState = true;
-        uncertainRequests = new UncertainRequests(options.getMaxPendingRequests(), onStateAdded);
+        UncertainRequests uncertainRequests = new UncertainRequests(options.getMaxPendingRequests(), onStateAdded);
         refusals = new RefusalReporter(
                 resendDetector, new RefusalVerifier(querySender, nanoClock, onStateAdded), uncertainRequests, listener);
         massCancels = new MassCancelSender(
@@ -79,6 +74,8 @@ final class PendingRequests {
                 new UncertainRequests(options.getMaxPendingRequests(), onStateAdded),
                 resendDetector);
         sender = new RequestSender(cursors, encoder, massCancels, referenceClock, nanoClock, onStateAdded);
+        recovery = new RequestRecovery(
+                table, openRequests, uncertainRequests, refusals, tags, massCancels, sender, listener);
     }
 
     ResendDetector getResendDetector() {
@@ -91,6 +88,10 @@ final class PendingRequests {
 
     RequestSender getSender() {
         return sender;
+    }
+
+    RequestRecovery getRecovery() {
+        return recovery;
     }
 
     int getSenderTag() {
@@ -308,90 +309,12 @@ final class PendingRequests {
 
     void onRejected(long requestId, Reason reason, EarlierCopy earlierCopy, String detail, long nowNanos) {
         answered = true;
-        PendingRequest pending = table.findRequest(requestId);
-        if (pending == null) {
-            return;
-        }
-        pending.copyState = CopyState.UNSENT;
-        if (pending.massCancelCopies != null) {
-            pending.massCancelCopies.onRefused();
-        }
-        boolean isIdReused = reason == Reason.REQUEST_ID_REUSED;
-        if (RefusalReporter.appliesToEveryCopy(reason, earlierCopy)
-                || (isIdReused && pending.isAwaitingFirstReport())) {
-            pending.mayHaveRun = false;
-        }
-        pending.mayHaveRun |= reason == Reason.OUTCOME_UNKNOWN || reason == Reason.HISTORY_EXPIRED;
-        if (shouldRetry(pending, reason, nowNanos)) {
-            sender.scheduleRetry(pending);
-        } else if (isIdReused && pending.isRepeatOfAcceptedCancel()) {
-            table.removeRequest(requestId);
-        } else {
-            abandonRequest(pending, reason, earlierCopy, detail);
-        }
+        recovery.onRejected(requestId, reason, earlierCopy, detail, nowNanos);
     }
 
-    /** Ends the open orders and amends that no surviving site knows of. The survivors report the end of the others. */
-    void onLogClosed(EventId lastSurvivor) {
-        for (Request request : openRequests.takeLostRequests(lastSurvivor)) {
-            PendingRequest resend = table.findRequest(request.requestId());
-            if (resend == null) {
-                listener.onRejected(
-                        request, Reason.HISTORY_LOST, "the request was lost with its site, and its reports are void");
-            } else {
-                // The site's replacement may run this copy.
-                resend.mayHaveRun = true;
-                abandonRequest(
-                        resend,
-                        Reason.HISTORY_LOST,
-                        EarlierCopy.NOT_CHECKED,
-                        "the reports of an earlier copy are void");
-            }
-        }
-    }
-
-    void onDisconnected() {
-        for (PendingRequest pending : table.selectRequests(PendingRequest::isInFlight)) {
-            pending.copyState = CopyState.UNSENT;
-            pending.mayHaveRun = true;
-            uncertainRequests.addRequest(pending.request);
-        }
-        massCancels.createRepeats().forEach(table::putRequestIfAbsent);
-        refusals.onDisconnected();
-    }
-
-    void onSiteChanged() {
-        onDisconnected();
-        repeatAcceptedCancels();
-        table.listRequests().forEach(pending -> pending.acceptanceReported = false);
-        abandonRequests(pending -> !pending.request.isCancel(), "the session moved to another site");
-        // Last, so that the abandoned requests count as those of the former site.
-        massCancels.onSiteChanged();
-    }
-
-    /** Sends every pending request on the new connection. */
     void onConnected(FrameWriter writer, int newSite, boolean subscribedToReports, long logonNanos) {
         site = newSite;
-        massCancels.onConnected(site);
-        // A return to the home node replaces a connection that has not failed.
-        onDisconnected();
-        refusals.onConnected(logonNanos);
-        // A standby that logged on while the site still accepted cancels is no replacement of a lost site. A partition
-        // leaves thousands of open cancels.
-        if (!openRequests.hasCancelSubmittedAfter(logonNanos)) {
-            repeatAcceptedCancels();
-        }
-        sender.onConnected(writer, site, subscribedToReports, table.listRequests());
-    }
-
-    /** Ends every request. A cancel whose acceptance was reported is not rejected, because that acceptance was true. */
-    void abandonAllRequests(String detail) {
-        refusals.onDisconnected();
-        for (PendingRequest repeat : table.selectRequests(pending -> pending.acceptanceReported)) {
-            table.removeRequest(repeat.getId());
-            listener.onCancelRepeatAbandoned(repeat.request);
-        }
-        abandonRequests(pending -> true, detail);
+        recovery.onConnected(writer, site, subscribedToReports, logonNanos);
     }
 
     /** Expires and retries requests, and returns the next deadline. */
@@ -439,20 +362,6 @@ final class PendingRequests {
         }
         sender.sendRequest(pending, writer);
         table.putRequest(pending);
-    }
-
-    private boolean shouldRetry(PendingRequest pending, Reason reason, long nowNanos) {
-        if (!pending.request.isCancel()) {
-            return Protocol.isTransient(reason) && pending.mayHaveRun;
-        }
-        return switch (reason) {
-            case OUTCOME_UNKNOWN -> true;
-            // A new instrument reaches each node separately, and a cancel carries no cursor that would wait for it.
-            case UNKNOWN_INSTRUMENT -> nowNanos < pending.deadlineNanos;
-            case REQUEST_ID_REUSED ->
-                pending.mayHaveRun && pending.massCancelCopies != null && pending.massCancelCopies.wasSentAsFirstCopy();
-            default -> Protocol.isTransient(reason);
-        };
     }
 
     /** Returns the pending request that {@code report} answers. A report that shows a collision ends that request. */
@@ -529,39 +438,12 @@ final class PendingRequests {
         resendDetector.addId(requestId);
     }
 
-    /** A new connection may reach the replacement of a lost site, which lacks the cancels that the site accepted. */
-    private void repeatAcceptedCancels() {
-        for (Cancel cancel : openRequests.takeCancels()) {
-            table.putRequestIfAbsent(PendingRequest.ofAcceptedCancel(cancel, IdSource.CHOSEN));
-        }
-    }
-
     private void expireRequest(PendingRequest pending) {
         if (pending.hasRepeatedAnswer()) {
             removeAnsweredRequest(pending.getId());
         } else {
             String detail = "no answer within " + TimeUnit.NANOSECONDS.toMillis(timeoutNanos) + " ms";
-            abandonRequest(pending, Reason.UNAVAILABLE, EarlierCopy.NOT_CHECKED, detail);
+            recovery.abandonRequest(pending, Reason.UNAVAILABLE, EarlierCopy.NOT_CHECKED, detail);
         }
-    }
-
-    private void abandonRequests(Predicate<PendingRequest> filter, String detail) {
-        table.selectRequests(filter)
-                .forEach(pending -> abandonRequest(pending, Reason.UNAVAILABLE, EarlierCopy.NOT_CHECKED, detail));
-    }
-
-    private void abandonRequest(PendingRequest pending, Reason reason, EarlierCopy earlierCopy, String detail) {
-        if (pending.copyState == CopyState.REMOVED) {
-            return;
-        }
-        if (pending.isInFlight()) {
-            pending.mayHaveRun = true;
-            uncertainRequests.addRequest(pending.request);
-        }
-        if (pending.mayBeResend() || pending.idSource == IdSource.CHOSEN || reason == Reason.REQUEST_ID_REUSED) {
-            tags.onAbandoned(pending);
-        }
-        table.removeRequest(pending.getId());
-        refusals.reportEnd(pending, reason, earlierCopy, detail);
     }
 }

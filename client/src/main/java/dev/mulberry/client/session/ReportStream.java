@@ -122,7 +122,7 @@ final class ReportStream {
                         && id.origin() == closed.origin()
                         && id.position() > closed.lastPosition());
         listener.onHistoryLost(lastSurvivor);
-        requests.onLogClosed(lastSurvivor);
+        requests.getRecovery().onLogClosed(lastSurvivor);
     }
 
     /** Records the current report and returns whether the listener has yet to see it. */

@@ -263,7 +263,7 @@ public final class SessionCore {
             cursors.clearSeen();
         }
         offRouteCancels.moveToSite(connector);
-        requests.onSiteChanged();
+        requests.getRecovery().onSiteChanged();
     }
 
     /** Returns whether the session can pause its reports. Thread-safe. */
@@ -393,7 +393,7 @@ public final class SessionCore {
             links.close(/* logOut= */ cause == null);
             cancelRelay.close();
             offRouteCancels.close();
-            requests.abandonAllRequests(CLOSED_DETAIL);
+            requests.getRecovery().abandonAllRequests(CLOSED_DETAIL);
             MulberryException failure =
                     cause != null ? cause : new MulberryException(Reason.UNAVAILABLE, CLOSED_DETAIL);
             queries.failAllQueries(failure);
@@ -444,7 +444,7 @@ public final class SessionCore {
 
         @Override
         public void onDeactivated(MulberryException cause) {
-            requests.onDisconnected();
+            requests.getRecovery().onDisconnected();
             listener.onDisconnected(cause);
         }
 

@@ -1,5 +1,7 @@
 package dev.mulberry.fix.session;
 
+import static dev.mulberry.fix.session.SessionOutput.beginSessionMessage;
+
 import dev.mulberry.fix.loop.MemoryBudget;
 import dev.mulberry.fix.loop.PagedTask;
 import dev.mulberry.fix.loop.StepQueue;
@@ -13,24 +15,17 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import quickfix.MessageUtils;
 import quickfix.field.BeginSeqNo;
 import quickfix.field.EncryptMethod;
-import quickfix.field.EndSeqNo;
 import quickfix.field.GapFillFlag;
 import quickfix.field.HeartBtInt;
 import quickfix.field.MsgType;
 import quickfix.field.NewSeqNo;
 import quickfix.field.PossDupFlag;
-import quickfix.field.RefMsgType;
 import quickfix.field.RefSeqNum;
-import quickfix.field.RefTagID;
 import quickfix.field.ResetSeqNumFlag;
-import quickfix.field.SessionRejectReason;
 import quickfix.field.TestReqID;
-import quickfix.field.Text;
 
 /**
  * The FIX 4.4 session protocol for one authenticated connection: sequence numbers, rejects, heartbeats, resends and logout.
@@ -59,7 +54,6 @@ public final class SessionLayer {
         void disconnectAfterAcknowledgements();
     }
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(SessionLayer.class);
     private static final double TEST_REQUEST_INTERVAL_COUNT = 1.2;
     private static final double DISCONNECT_INTERVAL_COUNT = 2.4;
 
@@ -70,34 +64,25 @@ public final class SessionLayer {
     private static final int GAP_TIMEOUT_SECONDS = 60;
 
     private static final int LOGOUT_GAP_TIMEOUT_SECONDS = 10;
-    private static final int MAX_LOGGED_EVENTS_PER_SECOND = 10;
 
     /** Keeps a first Logon with a very high MsgSeqNum from using up the gateway's numbers. */
     private static final int MAX_FIRST_LOGON_REFUSAL_COUNT = 1_000_000;
-
-    private static final int MAX_PADDING_HEARTBEAT_COUNT = 1_000;
 
     private final SessionId sessionId;
     private final MessageStore messages;
     private final InboundGap gap;
     private final ClientClock clientClock = new ClientClock();
-
-    /** Holds the resends in progress, and the new messages behind them. */
-    private final StepQueue outputSteps;
-
+    private final SessionOutput output;
     private final InstantSource clock;
     private final Listener listener;
     private int heartbeatSeconds;
-    private int secondsSinceSent;
     private int secondsSinceReceived;
-    private int loggedEventCount;
     private boolean testRequestSent;
     private boolean awaitsFirstMessage = true;
 
     /** The MsgSeqNum of a Logout that has not been passed to the listener, or 0. */
     private int logoutSequence;
 
-    private boolean logoutSent;
     private boolean inputEnded;
 
     /** The MsgSeqNum of the gateway's Logon. */
@@ -116,7 +101,7 @@ public final class SessionLayer {
         this.sessionId = sessionId;
         this.messages = messages;
         this.gap = new InboundGap(memory);
-        this.outputSteps = outputSteps;
+        this.output = new SessionOutput(sessionId, messages, outputSteps, clock, listener);
         this.clock = clock;
         this.listener = listener;
     }
@@ -124,7 +109,7 @@ public final class SessionLayer {
     /** Answers a Logon that has passed all checks of {@link LogonRequest}. */
     public void acceptLogon(LogonRequest logon) {
         boolean resets = logon.startsNewSequences(messages);
-        logEvent("logged on with MsgSeqNum " + logon.getSequence() + (resets ? " and a reset" : ""));
+        output.logEvent("logged on with MsgSeqNum " + logon.getSequence() + (resets ? " and a reset" : ""));
         List<InboundGap.QueuedMessage> queuedCancels = gap.takeCancels();
         if (resets) {
             messages.resetSequences();
@@ -143,7 +128,7 @@ public final class SessionLayer {
                 ? Math.min(gapLength, MAX_FIRST_LOGON_REFUSAL_COUNT)
                 : messages.getRefusedLogons().countSkippedSequences(gapLength);
         skippedMessageCount = messages.getRefusedLogons().mayHaveBeenCounted(logon) ? skippedCount : 0;
-        sendMessage(beginSessionMessage(MsgType.LOGON)
+        output.sendMessage(beginSessionMessage(MsgType.LOGON)
                 .set(EncryptMethod.FIELD, EncryptMethod.NONE_OTHER)
                 .set(HeartBtInt.FIELD, heartbeatSeconds)
                 .set(ResetSeqNumFlag.FIELD, logon.resetsSequences() ? "Y" : ""));
@@ -152,7 +137,7 @@ public final class SessionLayer {
         } else {
             messages.setNextInboundSequence(logon.getSequence() + 1);
         }
-        padOutboundSequence(logonSequence + skippedCount);
+        output.padOutboundSequence(logonSequence + skippedCount);
         queuedCancels.forEach(this::dispatchQueuedCancel);
     }
 
@@ -168,13 +153,13 @@ public final class SessionLayer {
             if (message.getSequence() == messages.getNextInboundSequence()) {
                 messages.setNextInboundSequence(message.getSequence() + 1);
             }
-            rejectMessage(message, fatalViolation);
+            output.rejectMessage(message, fatalViolation);
             logOut(fatalViolation.text());
-        } else if (!logoutSent && !inputEnded) {
+        } else if (!output.isLogoutSent() && !inputEnded) {
             updateClientClock(message);
             sequenceMessage(message);
         }
-        if (!awaitsFirstMessage || logoutSent || message.getType().equals(MsgType.LOGOUT)) {
+        if (!awaitsFirstMessage || output.isLogoutSent() || message.getType().equals(MsgType.LOGOUT)) {
             return this::processQueuedMessage;
         }
         awaitsFirstMessage = false;
@@ -183,7 +168,7 @@ public final class SessionLayer {
 
     /** Gives {@code message} the next sequence number, and transmits it unless the session has ended. */
     public void sendMessage(OutboundMessage message) {
-        transmitMessage(recordMessage(message));
+        output.sendMessage(message);
     }
 
     /**
@@ -195,7 +180,7 @@ public final class SessionLayer {
         if (inputWaiting) {
             secondsSinceReceived = 0;
         }
-        loggedEventCount = 0;
+        output.resetLogLimit();
         int stalledSeconds = gap.countStalledSecond(messages.getNextInboundSequence());
         int gapTimeoutSeconds = logoutSequence != 0 ? LOGOUT_GAP_TIMEOUT_SECONDS : GAP_TIMEOUT_SECONDS;
         if (stalledSeconds >= gapTimeoutSeconds) {
@@ -203,7 +188,7 @@ public final class SessionLayer {
             return;
         }
         if (stalledSeconds > 0 && stalledSeconds % RESEND_REQUEST_REPEAT_SECONDS == 0) {
-            requestResend();
+            output.requestResend();
         }
         if (heartbeatSeconds > 0) {
             runHeartbeatTimers();
@@ -212,7 +197,7 @@ public final class SessionLayer {
 
     /** Logs out once the day of the current sequence numbers has ended. */
     public void checkDailyReset(DailyReset dailyReset) {
-        if (!logoutSent && dailyReset.endsSession(messages.getStartTime(), clock.instant())) {
+        if (!output.isLogoutSent() && dailyReset.endsSession(messages.getStartTime(), clock.instant())) {
             logOut("the daily reset at " + dailyReset.time() + " " + dailyReset.timeZone()
                     + " has passed; log on again with MsgSeqNum 1");
         }
@@ -235,40 +220,20 @@ public final class SessionLayer {
 
     /** Answers the client's Logout after any resend in progress, and disconnects. */
     public void confirmLogout() {
-        if (!logoutSent) {
+        if (!output.isLogoutSent()) {
             endInput();
-            logEvent("logged out");
-            sendMessage(beginSessionMessage(MsgType.LOGOUT));
-            logoutSent = true;
-            outputSteps.addStep(listener::disconnect);
+            output.confirmLogout();
         }
     }
 
     /** Ends the session at once. No Logout overtakes a resend, because an engine that counts it would skip a message. */
     public void logOut(String reason) {
         boolean ranCancels = endInput();
-        if (!logoutSent) {
-            logoutSent = true;
-            LOGGER.info("{}: logged out: {}", sessionId, reason);
-            if (outputSteps.getQueuedBytes() == 0) {
-                writeMessage(recordMessage(beginSessionMessage(MsgType.LOGOUT).set(Text.FIELD, reason)));
-            }
-        }
+        output.sendLogout(reason);
         if (ranCancels) {
             listener.disconnectAfterAcknowledgements();
         } else {
             listener.disconnect();
-        }
-    }
-
-    /** Keeps reports off the numbers below {@code nextSequence}. Heartbeats do that without a gap for a client that skipped none. */
-    private void padOutboundSequence(int nextSequence) {
-        int count = nextSequence - messages.getNextOutboundSequence();
-        if (count > MAX_PADDING_HEARTBEAT_COUNT) {
-            messages.skipOutboundSequences(count);
-        }
-        while (messages.getNextOutboundSequence() < nextSequence) {
-            sendMessage(beginSessionMessage(MsgType.HEARTBEAT));
         }
     }
 
@@ -284,35 +249,14 @@ public final class SessionLayer {
                 messages,
                 Math.max(1, expectedSequence - skippedMessageCount),
                 expectedSequence - 1,
-                this::sendCopy,
+                output::sendCopy,
                 messages.getRefusedLogons()::clear);
-    }
-
-    private void sendCopy(StoredMessage message) {
-        String text = message.formatCopy(messages.getNextOutboundSequence(), clock.millis());
-        messages.appendMessage(text);
-        transmitMessage(text);
-    }
-
-    private void transmitMessage(String text) {
-        if (logoutSent) {
-            return;
-        }
-        if (outputSteps.getQueuedBytes() > 0) {
-            outputSteps.addTask(text.length(), PagedTask.of(() -> writeMessage(text)));
-        } else {
-            writeMessage(text);
-        }
     }
 
     private void updateClientClock(InboundMessage message) {
         Instant now = clock.instant();
         clientClock.recordMessage(message, now);
-        clientClock.beginProbeIfDelayed(message, now).ifPresent(this::sendTestRequest);
-    }
-
-    private void sendTestRequest(Object id) {
-        sendMessage(beginSessionMessage(MsgType.TEST_REQUEST).set(TestReqID.FIELD, id));
+        clientClock.beginProbeIfDelayed(message, now).ifPresent(output::sendTestRequest);
     }
 
     private void sequenceMessage(InboundMessage message) {
@@ -329,7 +273,7 @@ public final class SessionLayer {
             receiveLowSequence(message);
         } else if (validType.equals(MsgType.RESEND_REQUEST)) {
             // Served at once, or two sides that both have a gap would wait for each other.
-            startResend(message);
+            output.startResend(message);
             queueBehindGap(sequence, InboundGap.PROCESSED);
         } else if (validType.equals(MsgType.LOGOUT)) {
             // Kept outside the queue, because the client's gap fill may cover its own Logout.
@@ -355,7 +299,7 @@ public final class SessionLayer {
         if (!message.getHeader().isFlagSet(PossDupFlag.FIELD)) {
             logOut(HeaderRules.describeLowSequence(messages.getNextInboundSequence(), message.getSequence()));
         } else if (violation != null) {
-            rejectMessage(message, violation);
+            output.rejectMessage(message, violation);
         }
     }
 
@@ -366,12 +310,12 @@ public final class SessionLayer {
         }
         gap.addMessage(sequence, message);
         if (gap.beginResendRequest(messages.getNextInboundSequence(), sequence)) {
-            requestResend();
+            output.requestResend();
         }
     }
 
     private boolean processQueuedMessage() {
-        if (logoutSent) {
+        if (output.isLogoutSent()) {
             return false;
         }
         int expectedSequence = messages.getNextInboundSequence();
@@ -409,7 +353,7 @@ public final class SessionLayer {
         InboundMessage cancel = queuedCancel.parseMessage();
         Violation violation = findViolation(cancel);
         if (violation != null) {
-            rejectMessage(cancel, violation);
+            output.rejectMessage(cancel, violation);
         } else {
             cancel.markOutOfSequence();
             listener.onApplicationMessage(cancel);
@@ -424,7 +368,7 @@ public final class SessionLayer {
     private void dispatchMessage(InboundMessage message) {
         Violation violation = findViolation(message);
         if (violation != null) {
-            rejectMessage(message, violation);
+            output.rejectMessage(message, violation);
             return;
         }
         if (gap.followsLogon(message)) {
@@ -433,12 +377,12 @@ public final class SessionLayer {
         switch (message.getType()) {
             case MsgType.HEARTBEAT, MsgType.LOGON -> {}
             case MsgType.TEST_REQUEST ->
-                sendMessage(beginSessionMessage(MsgType.HEARTBEAT).copyFields(message, TestReqID.FIELD));
-            case MsgType.RESEND_REQUEST -> startResend(message);
+                output.sendMessage(beginSessionMessage(MsgType.HEARTBEAT).copyFields(message, TestReqID.FIELD));
+            case MsgType.RESEND_REQUEST -> output.startResend(message);
             case MsgType.SEQUENCE_RESET -> advanceInboundSequence(message);
             case MsgType.LOGOUT -> logoutSequence = message.getSequence();
             case MsgType.REJECT, MsgType.BUSINESS_MESSAGE_REJECT ->
-                logEvent("the client rejected message " + message.getUnsignedInt(RefSeqNum.FIELD));
+                output.logEvent("the client rejected message " + message.getUnsignedInt(RefSeqNum.FIELD));
             default -> {
                 Instant now = clock.instant();
                 message.recordProcessingTime(now, clientClock.measureDelay(message, now));
@@ -453,38 +397,11 @@ public final class SessionLayer {
     private void advanceInboundSequence(InboundMessage sequenceReset) {
         int newSequence = sequenceReset.getUnsignedInt(NewSeqNo.FIELD);
         if (newSequence < messages.getNextInboundSequence()) {
-            rejectValue(
+            output.rejectValue(
                     sequenceReset, NewSeqNo.FIELD, "NewSeqNo must be at least " + messages.getNextInboundSequence());
         } else {
             messages.setNextInboundSequence(newSequence);
         }
-    }
-
-    private void startResend(InboundMessage request) {
-        int lastSentSequence = messages.getNextOutboundSequence() - 1;
-        int firstSequence = request.getUnsignedInt(BeginSeqNo.FIELD);
-        int endSequence = request.getUnsignedInt(EndSeqNo.FIELD);
-        if (firstSequence < 1 || firstSequence > lastSentSequence) {
-            rejectValue(
-                    request,
-                    BeginSeqNo.FIELD,
-                    "BeginSeqNo must be 1 to " + lastSentSequence + ", the last MsgSeqNum sent");
-        } else if (endSequence != 0 && endSequence < firstSequence) {
-            rejectValue(request, EndSeqNo.FIELD, "EndSeqNo must be 0, or at least BeginSeqNo");
-        } else {
-            int lastSequence = endSequence == 0 ? lastSentSequence : Math.min(endSequence, lastSentSequence);
-            logEvent("resending " + firstSequence + " to " + lastSequence);
-            outputSteps.addTask(
-                    0, new Resend(sessionId, messages, clock, this::writeMessage, firstSequence, lastSequence));
-            listener.onResendRequested();
-        }
-    }
-
-    private void requestResend() {
-        logEvent("requesting a resend from " + messages.getNextInboundSequence());
-        sendMessage(beginSessionMessage(MsgType.RESEND_REQUEST)
-                .set(BeginSeqNo.FIELD, messages.getNextInboundSequence())
-                .set(EndSeqNo.FIELD, 0));
     }
 
     private void runHeartbeatTimers() {
@@ -494,40 +411,10 @@ public final class SessionLayer {
             logOut(Reason.HEARTBEAT_TIMEOUT + ": no message for " + silentSeconds + " s");
         } else if (silentSeconds >= TEST_REQUEST_INTERVAL_COUNT * heartbeatSeconds && !testRequestSent) {
             testRequestSent = true;
-            sendTestRequest("TEST");
-        } else if (++secondsSinceSent >= heartbeatSeconds) {
-            sendMessage(beginSessionMessage(MsgType.HEARTBEAT));
+            output.sendTestRequest("TEST");
+        } else if (output.countSilentSecond() >= heartbeatSeconds) {
+            output.sendMessage(beginSessionMessage(MsgType.HEARTBEAT));
         }
-    }
-
-    private void rejectValue(InboundMessage message, int tag, String rule) {
-        rejectMessage(message, new Violation(SessionRejectReason.VALUE_IS_INCORRECT, tag, rule));
-    }
-
-    private void rejectMessage(InboundMessage message, Violation violation) {
-        logEvent("rejected message " + message.getSequence() + ": " + violation.text());
-        sendMessage(OutboundMessage.ofType(MsgType.REJECT)
-                .reverseRoute(message)
-                .set(RefSeqNum.FIELD, message.getSequence())
-                .set(RefTagID.FIELD, violation.tag())
-                .set(RefMsgType.FIELD, message.getType())
-                .set(SessionRejectReason.FIELD, violation.reason())
-                .set(Text.FIELD, violation.text()));
-    }
-
-    private String recordMessage(OutboundMessage message) {
-        String text = message.formatMessage(sessionId.formatHeader(messages.getNextOutboundSequence(), clock.millis()));
-        if (message.isResendable()) {
-            messages.appendMessage(text);
-        } else {
-            messages.skipOutboundSequences(1);
-        }
-        return text;
-    }
-
-    private void writeMessage(String text) {
-        secondsSinceSent = 0;
-        listener.writeMessage(text);
     }
 
     private String describeOpenGap(String limit) {
@@ -535,17 +422,7 @@ public final class SessionLayer {
                 + " was not resent within " + limit;
     }
 
-    private void logEvent(String event) {
-        if (loggedEventCount++ < MAX_LOGGED_EVENTS_PER_SECOND) {
-            LOGGER.info("{}: {}", sessionId, event);
-        }
-    }
-
     private static @Nullable Violation findViolation(InboundMessage message) {
         return message.getViolation() != null ? message.getViolation() : HeaderRules.findMissingOriginalTime(message);
-    }
-
-    private static OutboundMessage beginSessionMessage(String type) {
-        return OutboundMessage.ofType(type).excludeFromResends();
     }
 }
