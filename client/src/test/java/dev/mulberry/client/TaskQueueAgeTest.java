@@ -15,7 +15,13 @@ class TaskQueueAgeTest extends ClientFixture {
         Session session = connect(SessionListener.NONE, (order, writer) -> firstSentId.complete(order.requestId()));
         session.getStreamStart().get();
         CompletableFuture<Boolean> stallEnded = new CompletableFuture<>();
-        session.getExecutor().execute(stallEnded::join);
+        CompletableFuture<Boolean> stallStarted = new CompletableFuture<>();
+        session.getExecutor().execute(() -> {
+            stallStarted.complete(true);
+            stallEnded.join();
+        });
+        // The loop could otherwise take the first request from its queue before the stall.
+        stallStarted.get();
 
         session.sendWithAge(Order.buy(1, BOND, 100, 5), Duration.ofMillis(29_900));
         session.sendWithAge(Order.buy(2, BOND, 100, 5), Duration.ZERO);
