@@ -15,19 +15,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Uses three real sites as an operator and dealers would. Each test has its own dealer and instrument. */
 @Timeout(180)
-class DealerControlsTest {
+class DealerControlsTest extends SmallClusterFixture {
     private static final String HEADER = "dealer_firm,client_firm,allowed\n";
 
-    @TempDir
-    static Path directory;
 
-    private static LocalCluster cluster;
-    private static ClusterCommands commands;
 
     @BeforeAll
-    static void startVenue() throws Exception {
-        cluster = ClusterCommands.startSmallCluster(directory);
-        commands = new ClusterCommands(cluster);
+    void loadReferenceData() throws Exception {
         commands.repeatUntilSuccessful("instruments load " + writeFile("symbol\nLOADED\nBLOCKED\nPROTECTED\n"));
         Path accounts = Files.writeString(cluster.getConfigurationFile().resolveSibling("accounts.csv"), """
                 account,role,secret,firm
@@ -40,14 +34,10 @@ class DealerControlsTest {
                 solo,trader,%1$s,
                 auditor,viewer,%1$s,
                 """.formatted(
-                        "a-secret-for-the-test-accounts"));
+                        SECRET));
         commands.repeatUntilSuccessful("accounts load " + accounts);
     }
 
-    @AfterAll
-    static void stopVenue() {
-        cluster.close();
-    }
 
     @Test
     void operatorLoadsTheOnlyFirmsThatTradeWithADealer() throws IOException {
@@ -141,17 +131,13 @@ class DealerControlsTest {
         assertThat(commands.runSuccessfully("changes")).contains("a value of 1500 within 3600000 ms");
     }
 
-    private static String buy(String account, String symbol, String site) {
+    private String buy(String account, String symbol, String site) {
         return commands.runCommand("order " + symbol + " --side buy --price 100 --quantity 10 --account " + account
                         + " --site " + site)
                 .output();
     }
 
-    private static void assertLoadFails(String rows, String expectedCause) throws IOException {
+    private void assertLoadFails(String rows, String expectedCause) throws IOException {
         commands.assertFails("counterparties load " + writeFile(HEADER + rows), expectedCause);
-    }
-
-    private static Path writeFile(String content) throws IOException {
-        return Files.writeString(Files.createTempFile(directory, "file", ".csv"), content);
     }
 }

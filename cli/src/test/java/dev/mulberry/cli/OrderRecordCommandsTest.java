@@ -19,29 +19,12 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Explains and busts trades at three real sites. Each test has its own instrument. */
 @Timeout(180)
-class OrderRecordCommandsTest {
-    private static final String SECRET = "a-secret-for-the-test-accounts";
+class OrderRecordCommandsTest extends SmallClusterFixture {
 
-    @TempDir
-    static Path directory;
 
-    private static LocalCluster cluster;
-    private static ClusterCommands commands;
-    private static int fileCount;
 
     @BeforeAll
-    static void startVenue() throws Exception {
-        cluster = LocalCluster.start(LocalClusterOptions.builder(directory.resolve("cluster"))
-                .nodesPerSite(1)
-                .replicaCount(1)
-                .shardCount(2)
-                .maxClockOffset(Duration.ZERO)
-                .nodeSetting("cores", "1")
-                .nodeSetting("max_warm_up_seconds", "0")
-                .build());
-        cluster.waitUntilReady(Duration.ofMinutes(2));
-        commands = new ClusterCommands(cluster);
-        Files.writeString(directory.resolve("secret"), SECRET);
+    void loadReferenceData() throws Exception {
         commands.repeatUntilSuccessful("policy policy=static park_percent=0");
         commands.repeatUntilSuccessful(
                 "instruments load " + writeFile("symbol,tick_size\nPRICED,\nTICKED,0.25\nBUSTED,\nSPLIT,\nCANCELS,\n"));
@@ -51,10 +34,6 @@ class OrderRecordCommandsTest {
                                 .formatted(SECRET)));
     }
 
-    @AfterAll
-    static void stopVenue() {
-        cluster.close();
-    }
 
     @Test
     void explainAndTheExportStateTheTermsAndWhyEachFillGotItsPrice() throws Exception {
@@ -184,7 +163,7 @@ class OrderRecordCommandsTest {
                 .matches(".*,c0-\\d+-\\d+");
     }
 
-    private static String tradeAndGetFillId(String symbol, String site) {
+    private String tradeAndGetFillId(String symbol, String site) {
         runAs("bank", "post " + symbol + " --side sell --price 9.95 --quantity 300 --request-id 11 --site " + site);
         String report = runAs(
                 "fund",
@@ -192,32 +171,16 @@ class OrderRecordCommandsTest {
         return AccessRecords.parseObject(report).path("fill_id").asText();
     }
 
-    private static List<String> exportTrades(String symbol) throws IOException {
+    private List<String> exportTrades(String symbol) throws IOException {
         Path file = nameFile();
         commands.runSuccessfully("trades export " + file + " --wait 60 --instrument " + symbol);
         return Files.readAllLines(file).stream().skip(1).toList();
     }
 
     /** Returns an export, which waits for the events of all sites. */
-    private static Path waitUntilStable() {
+    private Path waitUntilStable() {
         Path file = nameFile();
         commands.runSuccessfully("history export " + file + " --wait 60");
         return file;
-    }
-
-    private static String runAs(String account, String commandLine) {
-        return commands.runSuccessfully(commandLine + formatLogon(account));
-    }
-
-    private static String formatLogon(String account) {
-        return " --account " + account + " --secret-file " + directory.resolve("secret");
-    }
-
-    private static Path nameFile() {
-        return directory.resolve("file-" + fileCount++ + ".csv");
-    }
-
-    private static Path writeFile(String content) throws IOException {
-        return Files.writeString(nameFile(), content);
     }
 }

@@ -20,24 +20,15 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Uses three real sites as a back office, a viewer and an operator would. Each test has its own instruments. */
 @Timeout(180)
-class ReportCommandsTest {
-    private static final String SECRET = "a-secret-for-the-test-accounts";
+class ReportCommandsTest extends SmallClusterFixture {
     private static final String HEADER =
             "fill_id,time,instrument,buyer,seller,price,quantity,status,buyer_firm,seller_firm,"
                     + "value,taker_side,buyer_id,seller_id,buyer_request_id,seller_request_id,bust_id";
 
-    @TempDir
-    static Path directory;
 
-    private static LocalCluster cluster;
-    private static ClusterCommands commands;
-    private static int fileCount;
 
     @BeforeAll
-    static void startVenue() throws Exception {
-        cluster = ClusterCommands.startSmallCluster(directory);
-        commands = new ClusterCommands(cluster);
-        Files.writeString(directory.resolve("secret"), SECRET);
+    void loadReferenceData() throws Exception {
         commands.repeatUntilSuccessful(
                 "instruments load " + writeFile("symbol\nTRADED\nLISTED\nFOLLOWED\nSPLIT\nZONED\n"));
         commands.repeatUntilSuccessful("accounts load " + writeFile("""
@@ -50,10 +41,6 @@ class ReportCommandsTest {
                 """.formatted(SECRET)));
     }
 
-    @AfterAll
-    static void stopVenue() {
-        cluster.close();
-    }
 
     @Test
     void eachReaderGetsItsOwnTradesAndPositions() throws Exception {
@@ -248,27 +235,11 @@ class ReportCommandsTest {
     }
 
     /** Returns the rows below the header. */
-    private static List<String> exportTrades(String account, String options) throws IOException {
+    private List<String> exportTrades(String account, String options) throws IOException {
         Path file = nameFile();
         runAs(account, "trades export " + file + " " + options);
         List<String> lines = Files.readAllLines(file);
         assertThat(lines).startsWith(HEADER);
         return lines.subList(1, lines.size());
-    }
-
-    private static String runAs(String account, String commandLine) {
-        return commands.runSuccessfully(commandLine + formatLogon(account));
-    }
-
-    private static String formatLogon(String account) {
-        return " --account " + account + " --secret-file " + directory.resolve("secret");
-    }
-
-    private static Path nameFile() {
-        return directory.resolve("file-" + fileCount++ + ".csv");
-    }
-
-    private static Path writeFile(String content) throws IOException {
-        return Files.writeString(nameFile(), content);
     }
 }

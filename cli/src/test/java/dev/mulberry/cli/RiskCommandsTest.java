@@ -13,28 +13,12 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class RiskCommandsTest {
-    private static final String SECRET = "a-secret-for-the-test-accounts";
+class RiskCommandsTest extends SmallClusterFixture {
 
-    @TempDir
-    static Path directory;
 
-    private static LocalCluster cluster;
-    private static ClusterCommands commands;
 
     @BeforeAll
-    static void startVenue() throws Exception {
-        cluster = LocalCluster.start(LocalClusterOptions.builder(directory.resolve("cluster"))
-                .nodesPerSite(1)
-                .replicaCount(1)
-                .shardCount(2)
-                .maxClockOffset(Duration.ZERO)
-                .nodeSetting("cores", "1")
-                .nodeSetting("max_warm_up_seconds", "0")
-                .build());
-        cluster.waitUntilReady(Duration.ofMinutes(2));
-        commands = new ClusterCommands(cluster);
-        Files.writeString(directory.resolve("secret"), SECRET);
+    void loadReferenceData() throws Exception {
         commands.repeatUntilSuccessful("instruments load " + writeFile("""
                 Symbol;Price type;reference_price;price_band_percent;max_order_value
                 BANDED;Percent;99,5;2,5 %;5.000.000
@@ -48,21 +32,17 @@ class RiskCommandsTest {
                 """.formatted(SECRET)));
     }
 
-    @AfterAll
-    static void stopVenue() {
-        cluster.close();
-    }
 
     @Test
     void refusalsStateTheRuleAndADailyFileMovesOnlyTheReferencePrice() throws IOException {
-        assertThat(runAs("bank", "post BANDED --side sell --price 9.95 --quantity 1000"))
+        assertThat(readOutputAs("bank", "post BANDED --side sell --price 9.95 --quantity 1000"))
                 .contains("PRICE_OUT_OF_BAND", "band of 97.0125 to 101.9875");
-        assertThat(runAs("bank", "post BANDED --side sell --price 100 --quantity 5000001"))
+        assertThat(readOutputAs("bank", "post BANDED --side sell --price 100 --quantity 5000001"))
                 .contains("ORDER_VALUE_LIMIT", "value 5000001 (quantity 5000001 at 100 percent)");
 
         commands.runSuccessfully("instruments load " + writeFile("symbol,reference_price\nBANDED,10\n"));
 
-        assertThat(runAs("bank", "post BANDED --side sell --price 9.95 --quantity 1000"))
+        assertThat(readOutputAs("bank", "post BANDED --side sell --price 9.95 --quantity 1000"))
                 .contains("POSTED");
         assertThat(commands.runSuccessfully("instruments list --json"))
                 .contains(
@@ -85,17 +65,17 @@ class RiskCommandsTest {
     @Test
     void dailyLimitEndsAFirmsTradingAndItsUseEqualsThePositionsValue() {
         commands.runSuccessfully("firms limit Acme --max-daily-value 1000000");
-        runAs("bank", "post LIMITED --side sell --price 99.5 --quantity 90000000");
+        readOutputAs("bank", "post LIMITED --side sell --price 99.5 --quantity 90000000");
 
-        assertThat(runAs("fund", "order LIMITED --side buy --price 99.5 --quantity 1000000 --time-in-force day"))
+        assertThat(readOutputAs("fund", "order LIMITED --side buy --price 99.5 --quantity 1000000 --time-in-force day"))
                 .contains("FILL");
-        assertThat(runAs("fund", "order LIMITED --side buy --price 99.5 --quantity 6000 --site b"))
+        assertThat(readOutputAs("fund", "order LIMITED --side buy --price 99.5 --quantity 6000 --site b"))
                 .contains("DAILY_VALUE_LIMIT");
-        assertThat(runAs("auditor", "firms list --json"))
+        assertThat(readOutputAs("auditor", "firms list --json"))
                 .contains("\"max_daily_value\":1000000,\"used\":995000,\"remaining\":5000,\"used_a\":995000");
-        assertThat(runAs("auditor", "positions --by firm --firm Acme --json")).contains("\"bought_value\":995000");
+        assertThat(readOutputAs("auditor", "positions --by firm --firm Acme --json")).contains("\"bought_value\":995000");
         assertThat(commands.runSuccessfully("changes")).contains("max_daily_value 1000000");
-        assertThat(runAs("auditor", "firms limit Acme --max-daily-value 0")).contains("NOT_PERMITTED");
+        assertThat(readOutputAs("auditor", "firms limit Acme --max-daily-value 0")).contains("NOT_PERMITTED");
     }
 
     @Test
@@ -105,30 +85,26 @@ class RiskCommandsTest {
         assertThat(commands.runSuccessfully("firms limit Broker --max-daily-value 100"))
                 .contains("for the fills of its orders")
                 .doesNotContain(notice);
-        assertThat(runAs("auditor", "firms list")).doesNotContain(notice);
+        assertThat(readOutputAs("auditor", "firms list")).doesNotContain(notice);
 
         assertThat(commands.runSuccessfully("accounts load " + writeBrokerAccount("broker-dealer", "dealer")))
                 .contains(notice);
         assertThat(commands.runSuccessfully("firms limit Broker --max-daily-value 200"))
                 .contains(notice);
-        assertThat(runAs("auditor", "firms list")).contains(notice);
+        assertThat(readOutputAs("auditor", "firms list")).contains(notice);
 
         assertThat(commands.runSuccessfully("firms limit Broker --max-daily-value 0"))
                 .doesNotContain(notice);
-        assertThat(runAs("auditor", "firms list")).doesNotContain(notice);
+        assertThat(readOutputAs("auditor", "firms list")).doesNotContain(notice);
     }
 
-    private static Path writeBrokerAccount(String name, String role) throws IOException {
+    private Path writeBrokerAccount(String name, String role) throws IOException {
         return writeFile("account,role,secret,firm\n%s,%s,%s,Broker\n".formatted(name, role, SECRET));
     }
 
-    private static String runAs(String account, String commandLine) {
+    private String readOutputAs(String account, String commandLine) {
         ClusterCommands.Result result = commands.runCommand(
-                commandLine + " --account " + account + " --secret-file " + directory.resolve("secret"));
+                commandLine + formatLogon(account));
         return result.output() + result.errors();
-    }
-
-    private static Path writeFile(String content) throws IOException {
-        return Files.writeString(Files.createTempFile(directory, "file", ".csv"), content);
     }
 }

@@ -149,7 +149,7 @@ final class ControlRecordBuilder {
                         fill.counterpartyRequestId(),
                         new Party(fill.accountId(), "trader", ""),
                         fill.requestId(),
-                        PriceType.UNIT))
+                        PriceType.UNIT, /* bustId= */ null))
                 .toList();
         controls.tradeReads().add(new TradeRead(SITE_A, BOND, builder.nowNanos, trades));
     }

@@ -29,35 +29,6 @@ public record Trade(
         long sellerRequestId,
         PriceType priceType,
         @Nullable EventId bustId) {
-    /** Creates a trade that is not busted. */
-    public Trade(
-            EventId fillId,
-            long timestamp,
-            TradeStatus status,
-            Instrument instrument,
-            Side takerSide,
-            long price,
-            long quantity,
-            Party buyer,
-            long buyerRequestId,
-            Party seller,
-            long sellerRequestId,
-            PriceType priceType) {
-        this(
-                fillId,
-                timestamp,
-                status,
-                instrument,
-                takerSide,
-                price,
-                quantity,
-                buyer,
-                buyerRequestId,
-                seller,
-                sellerRequestId,
-                priceType,
-                null);
-    }
 
     /** Returns the exact {@linkplain Values value}. */
     public BigDecimal computeValue() {

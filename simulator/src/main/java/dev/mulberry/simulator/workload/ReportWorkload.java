@@ -338,22 +338,7 @@ public final class ReportWorkload {
 
     private Reports createReports(SessionDriver driver) {
         return new Reports(
-                new HistorySource() {
-                    @Override
-                    public <T> CompletableFuture<T> sendQuery(Query<T> query) {
-                        return driver.sendQuery(query);
-                    }
-
-                    @Override
-                    public void scheduleTask(Duration delay, Runnable task) {
-                        cluster.getScheduler().schedule(delay, task);
-                    }
-
-                    @Override
-                    public boolean isOperator() {
-                        return AccountRoles.readsAllAccounts(reader.role());
-                    }
-                },
+                new SimulatedHistorySource(cluster, () -> driver, AccountRoles.readsAllAccounts(reader.role())),
                 cluster.getSettings().shardCount());
     }
 }

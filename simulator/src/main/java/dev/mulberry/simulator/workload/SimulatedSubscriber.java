@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the history with the client library, and now and then resumes within a batch at another site. */
-public final class SimulatedSubscriber implements HistorySource {
+public final class SimulatedSubscriber {
     private static final int BATCHES_PER_RESTART = 20;
 
     private final Cluster cluster;
@@ -63,7 +63,8 @@ public final class SimulatedSubscriber implements HistorySource {
 
     public void subscribeAtAnySite() {
         moveToAnySite();
-        requestBatch(EventSubscription.open(this, EventToken.parse(token.toString()), EventFilter.ALL));
+        HistorySource source = new SimulatedHistorySource(cluster, () -> driver, account.role() == AccountRole.OPERATOR);
+        requestBatch(EventSubscription.open(source, EventToken.parse(token.toString()), EventFilter.ALL));
     }
 
     /** Checks the deliveries so far, and describes an event that has yet to arrive, unless retention overtook the subscriber. */
@@ -75,26 +76,11 @@ public final class SimulatedSubscriber implements HistorySource {
         return expired ? Optional.empty() : missingEvents.stream().findFirst();
     }
 
-    @Override
-    public <T> CompletableFuture<T> sendQuery(Query<T> query) {
-        return driver.sendQuery(query);
-    }
-
-    @Override
-    public void scheduleTask(Duration delay, Runnable task) {
-        cluster.getScheduler().schedule(delay, task);
-    }
-
-    @Override
-    public boolean isOperator() {
-        return account.role() == AccountRole.OPERATOR;
-    }
-
     /** The result is handled in a step of its own, because a future would swallow a violation. */
     private void requestBatch(EventSubscription subscription) {
         var _ = subscription
                 .nextBatch()
-                .whenComplete((batch, failure) -> scheduleTask(Duration.ZERO, () -> {
+                .whenComplete((batch, failure) -> cluster.getScheduler().schedule(Duration.ZERO, () -> {
                     if (failure == null && consumeBatch(batch)) {
                         requestBatch(subscription);
                         return;

@@ -400,7 +400,7 @@ class ReportCheckerTest {
                 ORDER_ID,
                 seller,
                 POSTING_ID,
-                PriceType.UNIT);
+                PriceType.UNIT, /* bustId= */ null);
     }
 
     private static Trade createTrade(

@@ -357,12 +357,7 @@ class MissingHistoryScenarioTest extends Scenario {
                         .withNodeCounts(replicaCount, replicaCount, replicaCount)
                         .withReplicaCount(replicaCount),
                 10);
-        SimulatedClient trader = connectTrader("a");
-        while (simulation.getLiveNodes().stream()
-                .anyMatch(node -> node.getDisk().listPaths("archive/0-0/").isEmpty())) {
-            fillOrders(trader, 1);
-            runForMillis(50);
-        }
+        fillUntilArchived(connectTrader("a"));
     }
 
     private void replaceSite(String site) {

@@ -141,6 +141,15 @@ abstract class Scenario {
         }
     }
 
+    /** Fills orders until every live node has archived events of shard 0 and origin a. */
+    final void fillUntilArchived(SimulatedClient trader) {
+        while (simulation.getLiveNodes().stream()
+                .anyMatch(node -> node.getDisk().listPaths("archive/0-0/").isEmpty())) {
+            fillOrders(trader, 1);
+            runForMillis(50);
+        }
+    }
+
     /** Returns where a site believes the quantity of the only posting to be. */
     final PostingQuota readQuota(String site) {
         List<PostingQuota> quotas =

@@ -73,12 +73,7 @@ class SiteFromSnapshotScenarioTest extends Scenario {
     void replacementFetchesArchivedEventsFromTheSurvivorsArchives() {
         startClusterWithRetention();
         postOffer(connectDealer("a"), 90_000);
-        SimulatedClient trader = connectTrader("a");
-        while (simulation.getLiveNodes().stream()
-                .anyMatch(node -> node.getDisk().listPaths("archive/0-0/").isEmpty())) {
-            fillOrders(trader, 1);
-            runForMillis(50);
-        }
+        fillUntilArchived(connectTrader("a"));
         destroySite("c");
         simulation.awaitResult(simulation.getOperator("a").retireSite("c"));
 

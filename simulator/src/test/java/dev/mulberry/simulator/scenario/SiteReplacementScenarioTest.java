@@ -144,12 +144,7 @@ class SiteReplacementScenarioTest extends Scenario {
     void replacementIsServedFromTheArchiveWithoutARestart(boolean isArchiveMovedAway) throws IOException {
         startUpgradedCluster(ClusterSettings.SHORT_RETENTION);
         postOffer(connectDealer("a"), 30_000);
-        SimulatedClient trader = connectTrader("a");
-        while (simulation.getLiveNodes().stream()
-                .anyMatch(node -> node.getDisk().listPaths("archive/0-0/").isEmpty())) {
-            fillOrders(trader, 1);
-            runForMillis(50);
-        }
+        fillUntilArchived(connectTrader("a"));
         destroySite("c");
         retireSite("c", SITE_C);
         if (isArchiveMovedAway) {
