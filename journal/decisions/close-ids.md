@@ -32,7 +32,7 @@ towards cancelling. A command that cannot reach a site prints the command to run
 
 ## Mechanism
 
-`ReferenceState` makes one `OperatorCutoff` per `withdrawalId`. Each shard runs it through `OperatorWithdrawals`: a close logs `VENUE_CLOSED` and
+`ReferenceState` makes one `OperatorWatermark` per `withdrawalId`. Each shard runs it through `OperatorWithdrawals`: a close logs `VENUE_CLOSED` and
 expires the waiting orders, and a change that cancels postings is a mass cancel without a sender. Halts merge as before, and nothing is renumbered.
 
 - **It is not sent ahead like a client's mass cancel.** An early copy would be the first arrival, while the halt was still on its way. The site would
@@ -47,7 +47,7 @@ expires the waiting orders, and a change that cancels postings is a mass cancel 
 
 **What failed.** The first version logged a close's `MASS_CANCEL_APPLIED` with the engine's marker for all accounts, 2,147,483,647. The feed indexes an array by
 each event's account, and crashed the node at the next logon. The event now has no account, like `VENUE_CLOSED`, so no reader needs a special case. I had also planned
-to append the id to `OperatorCutoffCommand`. Half of that command's fields would then have been unused under either rules, so the id has its own command.
+to append the id to `OperatorWatermarkCommand`. Half of that command's fields would then have been unused under either rules, so the id has its own command.
 
 **The limit of eight.** A site that misses nine closes that cancel postings logs nine copies at the heal, and the oldest loses its slot. Until the other sites have imported
 that copy they count as lacking it, so their current postings end. That limit went when [a shard got 32,768 slots](../bugs/cancels/heal-ends-book-after-nine-senders.md).

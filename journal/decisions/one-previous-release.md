@@ -37,7 +37,7 @@ of the callers would have removed the cycle, and added types that have one imple
 - **The seeded logs reach everything if they have every command.** Line coverage of the 0.6.0 engine showed that 200 seeds held postings and never
   released one. That needs a first copy at a partitioned site, a posting over 1 s later, a repeat without an age, and no other mass cancel of the account
   before the heal. The generator now scripts that, and covers every line of `HeldPostings`, `MergedMassCancels`, `UnloggedMassCancels`,
-  `OperatorCutoffs` and `Replacements`. It does not reach the eviction of mass cancel ids, or of rows in `AwaitedMassCancels`.
+  `OperatorWatermarks` and `Replacements`. It does not reach the eviction of mass cancel ids, or of rows in `AwaitedMassCancels`.
 - **The upgrade audit covers the switch.** On four cores, three restarts with their attestations took 180 s, and the load of 150 s had ended before
   version 6 began. The audit now fails in that case.
 

@@ -20,7 +20,7 @@ copies are known, and the posting is cancelled or `RESUMED`. Both runs get a rig
 I tried holding them. That passed the open test, but an ordinary mass cancel at a cut-off site then gave no `CANCEL_PENDING` until the heal (`postingWithAnEarlierIdIsCancelledAtOnce` failed). An order has no suspended state to report, and its trader would wait for the heal instead of getting a final answer at once.
 A sender avoids all this with `Session.repeatMassCancel` or `ageMillis`, as the library and the FIX gateway do for their own repeats.
 
-**Tests.** `HeldPostingTest`, and `DelayedCancelTest.repeatWithoutAgeAtACutOffSiteSparesLaterPostings`. The simulator and the audit took the copy that a site applied first
+**Tests.** `HeldPostingTest`, and `DelayedCancelTest.repeatWithoutAgeAtAPartitionedSiteSparesLaterPostings`. The simulator and the audit took the copy that a site applied first
 for the original. For a target with a later id they now take the earliest copy that the site has applied.
 
 **Cost.** Six columns per scope. A new mass cancel with an old id gets the reports of such postings only at the heal. A held posting does not trade until then.

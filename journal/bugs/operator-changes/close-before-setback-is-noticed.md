@@ -8,4 +8,4 @@
 
 **Fix.** A cut-off that an unstamped entry applies is applied again before the next order, posting or fill.
 
-**Test.** `OperatorCutoffTest.changeThatArrivesBeforeASetbackIsNoticedEndsAnEarlierOrder`. **Cost.** One row per review.
+**Test.** `OperatorWatermarkTest.changeThatArrivesBeforeASetbackIsNoticedEndsAnEarlierOrder`. **Cost.** One row per review.

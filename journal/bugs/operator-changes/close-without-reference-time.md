@@ -12,6 +12,6 @@ and ended the next day's orders (`closeEndsOnlyTheEarlierOrderIfTheClockIsRight`
 **No complete fix exists.** In a second run, a's clock is right and its operator closes a minute earlier, before the order, which must stay. If a restarts with a right clock before the heal, every site
 holds the same data in both runs. A node that keeps running until it has reference time could correct the date by a second change; that was not attempted.
 
-**Test.** `UndatedChangeScenarioTest`. A date in the future is capped when it is applied (`OperatorCutoffTest`).
+**Test.** `UndatedChangeScenarioTest`. A date in the future is capped when it is applied (`OperatorWatermarkTest`).
 
 **Since rules version 6,** a close or disable [has an id](../../decisions/close-ids.md) instead of a number and a time. `NumberedChangeScenarioTest` covers the rules described here.

@@ -8,7 +8,7 @@ disabled dealer as it imported it.
 
 **Cause.** Both changes had number 1, so each side took the other's for a repeat. A disable that had ended covered no later import.
 
-**Fix.** Whatever its number, each close and disable also gives every shard a cut-off at the time when it was given (`OperatorCutoffs`).
+**Fix.** Whatever its number, each close and disable also gives every shard a cut-off at the time when it was given (`OperatorWatermarks`).
 Two valid clocks differ by up to 1 s. So a site ends its own requests through 1 s after that time, but none that it accepts after it has
 the change. It stops [the same postings of other sites](posting-just-before-missed-disable.md), including those that it imports later.
 

@@ -14,6 +14,6 @@ because a site with a slower clock gives the same timestamp to a posting that fo
 **Fix.** A site logs `CUTOFFS_APPLIED`, with the change's site and sequence number, before its first posting that follows a disable or a close that cancels postings.
 Every site covers the postings before that event, through 1 s after the change: exactly those that their own site ends. The second cut-off at the end is gone.
 
-**Tests.** `OperatorCutoffTest`, and `MissedChangeScenarioTest.operatorsSiteDoesNotFillAPostingFromJustBeforeABriefDisable`.
+**Tests.** `OperatorWatermarkTest`, and `MissedChangeScenarioTest.operatorsSiteDoesNotFillAPostingFromJustBeforeABriefDisable`.
 
 **Cost.** One event type from rules version 5, and a row per disabled account and operator's site.

@@ -11,6 +11,6 @@ events.
 **Fix.** A leader that has applied none of its proposals for 1 s reports its site as silent, as one without a valid clock does. The other
 sites' `status` at first called that a backlog that ends by itself, and now names both causes.
 
-**Test.** `StorageFaultScenarioTest.siteWhoseDisksAllHangCountsAsCutOff`.
+**Test.** `StorageFaultScenarioTest.siteWhoseDisksAllHangCountsAsPartitioned`.
 
 **Cost.** A stall of over 3 s now moves that site's reserve to the others. An idle shard notices the hang only at its next proposal.

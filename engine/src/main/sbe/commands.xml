@@ -277,7 +277,7 @@
   </sbe:message>
 
   <!-- Withdraws what was accepted before the operator gave a close or a disable that has no id. Needs rules version 5. -->
-  <sbe:message name="OperatorCutoffCommand" id="33" sinceVersion="5">
+  <sbe:message name="OperatorWatermarkCommand" id="33" sinceVersion="5">
     <field name="controlVersion" id="1" type="int64" description="The first version that includes the change"/>
     <field name="wallNanos" id="2" type="int64"/>
     <field name="accountId" id="3" type="int32" description="2147483647 for a close"/>

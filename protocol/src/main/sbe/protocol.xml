@@ -187,7 +187,7 @@
     <data name="detail" id="2" type="varText" description="For people; its wording may change"/>
   </sbe:message>
 
-  <!-- Client: sent when the connection is silent. The gateway echoes it at once, unless it is cut off from its site. -->
+  <!-- Client: sent when the connection is silent. The gateway echoes it at once, unless it is partitioned from its site. -->
   <sbe:message name="Heartbeat" id="4">
     <field name="sequence" id="1" type="int64" description="Any value; the echo repeats it"/>
     <field name="referenceTimestamp" id="2" type="optionalTimestamp" sinceVersion="5" description="In the echo: the node's reference time"/>

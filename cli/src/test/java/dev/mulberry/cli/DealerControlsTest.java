@@ -3,27 +3,23 @@ package dev.mulberry.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.testbed.cluster.Fault;
-import dev.mulberry.testbed.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Uses three real sites as an operator and dealers would. Each test has its own dealer and instrument. */
 @Timeout(180)
 class DealerControlsTest extends SmallClusterFixture {
     private static final String HEADER = "dealer_firm,client_firm,allowed\n";
 
-
-
     @BeforeAll
     void loadReferenceData() throws Exception {
         commands.repeatUntilSuccessful("instruments load " + writeFile("symbol\nLOADED\nBLOCKED\nPROTECTED\n"));
-        Path accounts = Files.writeString(cluster.getConfigurationFile().resolveSibling("accounts.csv"), """
+        Path accounts =
+                Files.writeString(cluster.getConfigurationFile().resolveSibling("accounts.csv"), """
                 account,role,secret,firm
                 bank,dealer,%1$s,"Crédit Nord, S.A."
                 broker,dealer,%1$s,Broker
@@ -33,11 +29,9 @@ class DealerControlsTest extends SmallClusterFixture {
                 insurer,trader,%1$s,Insurer
                 solo,trader,%1$s,
                 auditor,viewer,%1$s,
-                """.formatted(
-                        SECRET));
+                """.formatted(SECRET));
         commands.repeatUntilSuccessful("accounts load " + accounts);
     }
-
 
     @Test
     void operatorLoadsTheOnlyFirmsThatTradeWithADealer() throws IOException {

@@ -4,24 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.cli.records.AccessRecords;
 import dev.mulberry.testbed.cluster.Fault;
-import dev.mulberry.testbed.cluster.LocalCluster;
-import dev.mulberry.testbed.cluster.LocalClusterOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Explains and busts trades at three real sites. Each test has its own instrument. */
 @Timeout(180)
 class OrderRecordCommandsTest extends SmallClusterFixture {
-
-
 
     @BeforeAll
     void loadReferenceData() throws Exception {
@@ -33,7 +27,6 @@ class OrderRecordCommandsTest extends SmallClusterFixture {
                         "account,role,secret\nbank,dealer,%1$s\nfund,trader,%1$s\nother,trader,%1$s\nauditor,viewer,%1$s\n"
                                 .formatted(SECRET)));
     }
-
 
     @Test
     void explainAndTheExportStateTheTermsAndWhyEachFillGotItsPrice() throws Exception {

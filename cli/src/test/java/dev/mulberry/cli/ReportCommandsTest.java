@@ -3,7 +3,6 @@ package dev.mulberry.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.testbed.cluster.Fault;
-import dev.mulberry.testbed.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,11 +11,9 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Uses three real sites as a back office, a viewer and an operator would. Each test has its own instruments. */
 @Timeout(180)
@@ -24,8 +21,6 @@ class ReportCommandsTest extends SmallClusterFixture {
     private static final String HEADER =
             "fill_id,time,instrument,buyer,seller,price,quantity,status,buyer_firm,seller_firm,"
                     + "value,taker_side,buyer_id,seller_id,buyer_request_id,seller_request_id,bust_id";
-
-
 
     @BeforeAll
     void loadReferenceData() throws Exception {
@@ -40,7 +35,6 @@ class ReportCommandsTest extends SmallClusterFixture {
                 auditor,viewer,%1$s,
                 """.formatted(SECRET)));
     }
-
 
     @Test
     void eachReaderGetsItsOwnTradesAndPositions() throws Exception {

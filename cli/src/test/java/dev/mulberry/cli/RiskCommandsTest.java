@@ -2,20 +2,12 @@ package dev.mulberry.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mulberry.testbed.cluster.LocalCluster;
-import dev.mulberry.testbed.cluster.LocalClusterOptions;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class RiskCommandsTest extends SmallClusterFixture {
-
-
 
     @BeforeAll
     void loadReferenceData() throws Exception {
@@ -31,7 +23,6 @@ class RiskCommandsTest extends SmallClusterFixture {
                 auditor,viewer,%1$s,
                 """.formatted(SECRET)));
     }
-
 
     @Test
     void refusalsStateTheRuleAndADailyFileMovesOnlyTheReferencePrice() throws IOException {
@@ -73,9 +64,11 @@ class RiskCommandsTest extends SmallClusterFixture {
                 .contains("DAILY_VALUE_LIMIT");
         assertThat(readOutputAs("auditor", "firms list --json"))
                 .contains("\"max_daily_value\":1000000,\"used\":995000,\"remaining\":5000,\"used_a\":995000");
-        assertThat(readOutputAs("auditor", "positions --by firm --firm Acme --json")).contains("\"bought_value\":995000");
+        assertThat(readOutputAs("auditor", "positions --by firm --firm Acme --json"))
+                .contains("\"bought_value\":995000");
         assertThat(commands.runSuccessfully("changes")).contains("max_daily_value 1000000");
-        assertThat(readOutputAs("auditor", "firms limit Acme --max-daily-value 0")).contains("NOT_PERMITTED");
+        assertThat(readOutputAs("auditor", "firms limit Acme --max-daily-value 0"))
+                .contains("NOT_PERMITTED");
     }
 
     @Test
@@ -103,8 +96,7 @@ class RiskCommandsTest extends SmallClusterFixture {
     }
 
     private String readOutputAs(String account, String commandLine) {
-        ClusterCommands.Result result = commands.runCommand(
-                commandLine + formatLogon(account));
+        ClusterCommands.Result result = commands.runCommand(commandLine + formatLogon(account));
         return result.output() + result.errors();
     }
 }

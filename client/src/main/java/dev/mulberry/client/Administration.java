@@ -66,7 +66,7 @@ public final class Administration {
                 instruments.stream().map(Administration::formatInstrument).toList());
     }
 
-    /** Ends all trading in {@code symbol} for good. Its history stays. Works at a site that is cut off. */
+    /** Ends all trading in {@code symbol} for good. Its history stays. Works at a site that is partitioned. */
     public CompletableFuture<String> delistInstrument(String symbol) {
         return session.runOperatorCommand("instruments.delist", symbol);
     }
@@ -99,7 +99,7 @@ public final class Administration {
     }
 
     /**
-     * Sets the permissions of the listed pairs, and leaves the others and the dealers' own blocks. Works at a site that is cut off. A
+     * Sets the permissions of the listed pairs, and leaves the others and the dealers' own blocks. Works at a site that is partitioned. A
      * dealer firm's row for all firms is sent after its other rows, so no command of a large load allows what the whole load blocks.
      */
     public CompletableFuture<String> loadCounterparties(List<CounterpartyDefinition> permissions) {
@@ -143,7 +143,7 @@ public final class Administration {
         return runNewCommand("firms.limit", List.of(List.of(firm, Long.toString(maxDailyValue))));
     }
 
-    /** Cancels everything that {@code account} has, and refuses its further requests. Works at a site that is cut off. */
+    /** Cancels everything that {@code account} has, and refuses its further requests. Works at a site that is partitioned. */
     public CompletableFuture<String> disableAccount(String account) {
         return disableAccount(account, generateId());
     }
@@ -157,7 +157,7 @@ public final class Administration {
         return session.runOperatorCommand("accounts.enable", account);
     }
 
-    /** Stops fills of {@code symbol}, or of every instrument if it is empty. Works at a site that is cut off. */
+    /** Stops fills of {@code symbol}, or of every instrument if it is empty. Works at a site that is partitioned. */
     public CompletableFuture<String> haltTrading(String symbol) {
         return session.runOperatorCommand("halt", symbol);
     }
@@ -183,7 +183,7 @@ public final class Administration {
 
     /**
      * Replaces a halt or close of the venue with the pre-open, in which postings are accepted and orders are refused. {@link
-     * #resumeTrading} of the empty symbol ends it. Works at a site that is cut off.
+     * #resumeTrading} of the empty symbol ends it. Works at a site that is partitioned.
      */
     public CompletableFuture<String> startPreOpen() {
         return runNewCommand("pre-open", List.of());

@@ -336,7 +336,7 @@ public final class Session implements AutoCloseable {
     /**
      * Has each site withdraw all postings of this dealer account when it sees them trade {@code maxValue} within {@code interval}, and
      * report {@code QUOTE_PROTECTION_TRIGGERED}. Fills in flight can exceed the value; see docs/integrating/dealer-controls.md. The setting outlasts
-     * the session, and works at a site that is cut off.
+     * the session, and works at a site that is partitioned.
      *
      * @param maxValue in units of the currency; 0 removes the protection
      * @param interval 100 ms to 1 hour

@@ -81,7 +81,7 @@ class ClockMonitorTest {
     }
 
     @Test
-    void scenario29WrongClockInACutOffSiteStopsOnlyItsNode() {
+    void scenario29WrongClockInAPartitionedSiteStopsOnlyItsNode() {
         startCluster(SPREAD, SPREAD, SPREAD);
         cluster.isolateSite('c');
         cluster.advanceTime(ofSeconds(5));
@@ -92,7 +92,7 @@ class ClockMonitorTest {
     }
 
     @Test
-    void scenario29SlewInACutOffSiteIsDetectedAgainstTheSite() {
+    void scenario29SlewInAPartitionedSiteIsDetectedAgainstTheSite() {
         startCluster(SPREAD, SPREAD, SPREAD);
         cluster.isolateSite('c');
         cluster.advanceTime(ofSeconds(5));
@@ -106,7 +106,7 @@ class ClockMonitorTest {
     }
 
     @Test
-    void restartedNodeOfACutOffSiteTakesReferenceTimeFromItsSite() {
+    void restartedNodeOfAPartitionedSiteTakesReferenceTimeFromItsSite() {
         startCluster(SPREAD, SPREAD, SPREAD);
         cluster.isolateSite('a');
         cluster.getNode("a1").restartProcess();
@@ -182,7 +182,7 @@ class ClockMonitorTest {
         assertThat(cluster.getFailingNodes()).containsExactly("b1", "b2", "b3");
     }
 
-    /** Until a message arrives, the site's state equals that of a site which was just cut off, and must stamp. */
+    /** Until a message arrives, the site's state equals that of a site which was just partitioned, and must stamp. */
     @ParameterizedTest
     @ValueSource(ints = {0, 100, 250, 399, 499})
     void siteThatResumesWithFrozenClocksStopsWithinOneProbeRoundAndStaysStopped(int probePhaseMillis) {

@@ -22,7 +22,7 @@ import dev.mulberry.engine.command.JoinSiteCommandEncoder;
 import dev.mulberry.engine.command.MassCancelCommandEncoder;
 import dev.mulberry.engine.command.MessageHeaderEncoder;
 import dev.mulberry.engine.command.OperatorCancelCommandEncoder;
-import dev.mulberry.engine.command.OperatorCutoffCommandEncoder;
+import dev.mulberry.engine.command.OperatorWatermarkCommandEncoder;
 import dev.mulberry.engine.command.OperatorWithdrawalCommandEncoder;
 import dev.mulberry.engine.command.OrderCommandEncoder;
 import dev.mulberry.engine.command.PolicyCommandEncoder;
@@ -306,14 +306,14 @@ public final class CommandWriter {
                 .limit();
     }
 
-    public int writeOperatorCutoff(
+    public int writeOperatorWatermark(
             long controlVersion,
             int accountId,
             boolean cancelPostings,
             long wallNanos,
             int operatorSite,
             int sequence) {
-        return new OperatorCutoffCommandEncoder()
+        return new OperatorWatermarkCommandEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .controlVersion(controlVersion)
                 .wallNanos(wallNanos)

@@ -19,7 +19,7 @@ import dev.mulberry.engine.command.InstrumentCommandDecoder;
 import dev.mulberry.engine.command.JoinSiteCommandDecoder;
 import dev.mulberry.engine.command.MessageHeaderDecoder;
 import dev.mulberry.engine.command.OperatorCancelCommandDecoder;
-import dev.mulberry.engine.command.OperatorCutoffCommandDecoder;
+import dev.mulberry.engine.command.OperatorWatermarkCommandDecoder;
 import dev.mulberry.engine.command.OperatorWithdrawalCommandDecoder;
 import dev.mulberry.engine.command.PolicyCommandDecoder;
 import dev.mulberry.engine.command.PolicyKind;
@@ -34,7 +34,7 @@ import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Withdrawals;
-import dev.mulberry.engine.legacy.OperatorCutoffs;
+import dev.mulberry.engine.legacy.OperatorWatermarks;
 import dev.mulberry.engine.request.RemoteRequests;
 import dev.mulberry.engine.request.RequestHandlers;
 import dev.mulberry.engine.request.RequestIntake;
@@ -115,8 +115,8 @@ final class ControlCommands {
                 applyClose(new CloseCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
             case DisableAccountCommandDecoder.TEMPLATE_ID ->
                 applyDisable(new DisableAccountCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
-            case OperatorCutoffCommandDecoder.TEMPLATE_ID ->
-                applyCutoff(new OperatorCutoffCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case OperatorWatermarkCommandDecoder.TEMPLATE_ID ->
+                applyWatermark(new OperatorWatermarkCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
             case OperatorWithdrawalCommandDecoder.TEMPLATE_ID ->
                 applyWithdrawal(new OperatorWithdrawalCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
             case BustCommandDecoder.TEMPLATE_ID ->
@@ -225,14 +225,14 @@ final class ControlCommands {
         }
     }
 
-    private void applyCutoff(OperatorCutoffCommandDecoder command) {
-        if (controls.getRulesVersion() >= OperatorCutoffs.FIRST_RULES_VERSION
+    private void applyWatermark(OperatorWatermarkCommandDecoder command) {
+        if (controls.getRulesVersion() >= OperatorWatermarks.FIRST_RULES_VERSION
                 && command.controlVersion() > controls.getVersion()
                 && command.accountId() >= 0
                 && command.wallNanos() > 0
                 && command.operatorSite() < MAX_SITE_COUNT) {
-            handlers.getOperatorCutoffs()
-                    .applyCutoff(
+            handlers.getOperatorWatermarks()
+                    .applyWatermark(
                             command.accountId(),
                             command.cancelPostings() != 0,
                             command.wallNanos(),

@@ -29,7 +29,7 @@ class CancelTest extends ThreeSiteFixture {
     }
 
     @Test
-    void cancelWaitsOnlyForACutOffSiteThatHoldsQuota() {
+    void cancelWaitsOnlyForAPartitionedSiteThatHoldsQuota() {
         offerEverywhere(a, 90);
         venue.setIsolated(2, true);
         a.offer(2, 90);

@@ -57,7 +57,7 @@ class DelayedCancelTest extends Rules5Fixture {
     }
 
     @Test
-    void repeatWithoutAgeAtACutOffSiteSparesLaterPostings() {
+    void repeatWithoutAgeAtAPartitionedSiteSparesLaterPostings() {
         venue.setIsolated(c.site, true);
         a.commit(a.commands.writeMassCancel(DEALER, CANCEL_ID, ALL_INSTRUMENTS));
         venue.advance(5000);

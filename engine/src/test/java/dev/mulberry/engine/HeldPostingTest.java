@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Site c gets a mass cancel without an age while site a, which may have accepted its first copy, is cut off. */
+/** Site c gets a mass cancel without an age while site a, which may have accepted its first copy, is partitioned. */
 class HeldPostingTest extends Rules5Fixture {
     private static final long CANCEL_ID = 1000;
 

@@ -31,7 +31,7 @@ class MassCancelArrivalTest extends ThreeSiteFixture {
 
     @ParameterizedTest
     @ValueSource(ints = {-3600, 0, 3600})
-    void healEndsWhatACutOffSiteAcceptedAndSparesWhatFollowsWhateverItsClock(int offsetSeconds) {
+    void healEndsWhatAPartitionedSiteAcceptedAndSparesWhatFollowsWhateverItsClock(int offsetSeconds) {
         c.clockOffsetNanos = TimeUnit.SECONDS.toNanos(offsetSeconds);
         venue.setIsolated(c.site, true);
         c.offer(1, 90);
@@ -50,7 +50,7 @@ class MassCancelArrivalTest extends ThreeSiteFixture {
 
     @ParameterizedTest
     @ValueSource(longs = {-1, 0, 60_000})
-    void repeatAtACutOffSiteSparesExactlyWhatFollowsItWhateverItsAge(long ageMillis) {
+    void repeatAtAPartitionedSiteSparesExactlyWhatFollowsItWhateverItsAge(long ageMillis) {
         venue.setIsolated(c.site, true);
         cancelAll(a, CANCEL_ID, SENDER_ID);
         venue.advance(5000);

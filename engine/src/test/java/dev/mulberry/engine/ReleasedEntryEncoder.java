@@ -39,7 +39,7 @@ final class ReleasedEntryEncoder {
         VERSION_5_POST(2, "484188848"),
         VERSION_5_ORDER(4, "48411888448"),
         EARLY_MASS_CANCEL(32, "48481"),
-        OPERATOR_CUTOFF(33, "884114");
+        OPERATOR_WATERMARK(33, "884114");
 
         private final int templateId;
         private final String fieldSizes;

@@ -447,7 +447,7 @@ final class ReleasedRulesRun {
         if (site.operatorChangeCount < operatorChanges.size() && step >= site.healStep && hasChance(30)) {
             OperatorChange change = operatorChanges.get(site.operatorChangeCount++);
             entry.addCommand(
-                    Command.OPERATOR_CUTOFF,
+                    Command.OPERATOR_WATERMARK,
                     1,
                     change.wallNanos(),
                     change.accountId(),

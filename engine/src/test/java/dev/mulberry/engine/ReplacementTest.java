@@ -35,7 +35,7 @@ class ReplacementTest extends ThreeSiteFixture {
         assertThat(a.findLastAnswer(REPLACEMENT_ID).getReason()).isEqualTo(Reason.TARGET_CLOSED);
     }
 
-    /** With this limit, a shard keeps 64 scopes and the cut-offs of 512 evicted ones. */
+    /** With this limit, a shard keeps 64 scopes and the watermarks of 512 evicted ones. */
     @ParameterizedTest
     @CsvSource({
         "300, true, 0, REJECTED",

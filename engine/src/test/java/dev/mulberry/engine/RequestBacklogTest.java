@@ -44,7 +44,7 @@ class RequestBacklogTest extends ThreeSiteFixture {
     }
 
     @Test
-    void firstFinalCancelEndsThoseThatACutOffSiteNeverSaw() {
+    void firstFinalCancelEndsThoseThatAPartitionedSiteNeverSaw() {
         offerEverywhere(a, 90);
         venue.setIsolated(a.site, true);
         b.cancel(DEALER, REQUEST_IDS.getFirst(), 1);

@@ -21,7 +21,7 @@ class ReserveTest extends ThreeSiteFixture {
     }
 
     @Test
-    void peersReclaimTheReserveWhileTheCutOffSiteFillsItsShare() {
+    void peersReclaimTheReserveWhileThePartitionedSiteFillsItsShare() {
         venue.setIsolated(2, true);
 
         voteToFence(a, b);

@@ -69,13 +69,13 @@ class Rules3MassCancelTest extends ThreeSiteFixture {
     /** The table evicts by age with a retention of 0, and otherwise when it is full. */
     @ParameterizedTest
     @ValueSource(longs = {0, 1_000_000_000_000L})
-    void postingIsCancelledHoweverLongItsSiteWasCutOff(long retentionNanos) {
+    void postingIsCancelledHoweverLongItsSiteWasPartitioned(long retentionNanos) {
         TestVenue smallVenue = new TestVenue(site -> new EngineSettings(site, 3, 8, 128, retentionNanos, 256));
         smallVenue.getSites().forEach(site -> site.rulesVersion = 3);
-        TestSite cutOffSite = smallVenue.getSite(1);
+        TestSite partitionedSite = smallVenue.getSite(1);
         List<TestSite> otherSites = List.of(smallVenue.getSite(0), smallVenue.getSite(2));
-        cutOffSite.offer(1, 90);
-        smallVenue.setIsolated(cutOffSite.site, true);
+        partitionedSite.offer(1, 90);
+        smallVenue.setIsolated(partitionedSite.site, true);
         for (int instrumentId = 0; instrumentId < 20; instrumentId++) {
             sendMassCancel(otherSites.getFirst(), DEALER, instrumentId);
         }
@@ -87,7 +87,7 @@ class Rules3MassCancelTest extends ThreeSiteFixture {
         }
 
         for (TestSite site : otherSites) {
-            site.importFrom(cutOffSite);
+            site.importFrom(partitionedSite);
             assertThat(site.buyLocally(500, 1)).isZero();
         }
     }

@@ -106,7 +106,7 @@ class WithdrawalTest extends ThreeSiteFixture {
     }
 
     @Test
-    void repeatAtACutOffSiteSparesWhatAThirdSiteAcceptedAfterTheFirstCopy() {
+    void repeatAtAPartitionedSiteSparesWhatAThirdSiteAcceptedAfterTheFirstCopy() {
         venue.setIsolated(c.site, true);
         sendMassCancel(a);
         venue.advance(TestVenue.ROUND_TRIP_MILLIS);
@@ -329,13 +329,13 @@ class WithdrawalTest extends ThreeSiteFixture {
     void unacknowledgedMassCancelOutlivesAnyNumberOfOthers() {
         TestVenue smallVenue = new TestVenue(site -> new EngineSettings(site, 3, 8, 128, 0, 256));
         TestSite site = smallVenue.getSite(0);
-        TestSite cutOffSite = smallVenue.getSite(1);
-        cutOffSite.offer(HUGE_ID, 90);
-        smallVenue.setIsolated(cutOffSite.site, true);
+        TestSite partitionedSite = smallVenue.getSite(1);
+        partitionedSite.offer(HUGE_ID, 90);
+        smallVenue.setIsolated(partitionedSite.site, true);
         for (int instrumentId = 0; instrumentId < LARGE_ROW_COUNT; instrumentId++) {
             site.commit(site.commands.writeMassCancel(DEALER, MASS_CANCEL_ID + instrumentId, instrumentId));
         }
-        site.importFrom(cutOffSite);
+        site.importFrom(partitionedSite);
 
         assertThat(site.findAnswerTypes(MASS_CANCEL_ID + INSTRUMENT))
                 .containsExactly(EventType.MASS_CANCEL_APPLIED, EventType.CANCEL_PENDING);

@@ -66,7 +66,7 @@ class ElectionTest {
     }
 
     @Test
-    void followerThatWasCutOffOrLostAConnectionDoesNotDisruptTheLeader() {
+    void followerThatWasPartitionedOrLostAConnectionDoesNotDisruptTheLeader() {
         long term = cluster.awaitLeader().group.getTerm();
         cluster.dropMessages(message -> message.involves(1) && message.involves(3));
         cluster.runForMillis(3000);

@@ -20,7 +20,7 @@ class RestartRuleTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void scenario01ElectsNobodyWhileTheOnlyCopyOfAnEntryIsCutOff(boolean wiped) {
+    void scenario01ElectsNobodyWhileTheOnlyCopyOfAnEntryIsPartitioned(boolean wiped) {
         TestDisk oldDisk = wiped ? new TestDisk() : getNode(2).disk.copyDurable();
         long commandId = loseEntryOnNode2AndIsolateNode1(oldDisk);
         cluster.runForMillis(SEVERAL_ELECTIONS_MILLIS);

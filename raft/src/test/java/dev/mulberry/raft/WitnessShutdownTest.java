@@ -26,7 +26,7 @@ class WitnessShutdownTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void survivorCommitsWithAVoterThatWasCutOff(int stoppedId) {
+    void survivorCommitsWithAVoterThatWasPartitioned(int stoppedId) {
         cluster.isolate(3);
         cluster.runForMillis(32_000);
         shutDownNode(stoppedId);

@@ -82,7 +82,7 @@ class WitnessTest {
     @Test
     void witnessCountsAnEntryThatBothFollowersCommittedWithoutItsDisk() {
         TestDisk oldDisk = getNode(2).disk.copyDurable();
-        cutOffNode3WithReset();
+        partitionNode3WithReset();
         cluster.healNetwork();
         cluster.dropMessages(message -> message.senderId() == 2
                 && (message.hasTemplate(RegistrationDecoder.TEMPLATE_ID)
@@ -126,7 +126,7 @@ class WitnessTest {
     @Test
     void registrationIsRevokedWhenTheThirdVoterReturns() {
         TestDisk oldDisk = getNode(2).disk.copyDurable();
-        cutOffNode3WithReset();
+        partitionNode3WithReset();
         cluster.healNetwork();
         cluster.runForMillis(200);
 
@@ -136,7 +136,7 @@ class WitnessTest {
     @ParameterizedTest
     @ValueSource(ints = {2, 3})
     void registeredReplicaNeedsItsWitnessOrAnAttestation(int attestedId) {
-        cutOffNode3WithReset();
+        partitionNode3WithReset();
         getNode(1).kill();
         cluster.healNetwork();
         if (attestedId == 3) {
@@ -150,7 +150,7 @@ class WitnessTest {
     }
 
     @Test
-    void voterThatWasBrieflyCutOffCanReplaceTheLeaderAtOnce() {
+    void voterThatWasBrieflyPartitionedCanReplaceTheLeaderAtOnce() {
         cluster.isolate(3);
         cluster.runForMillis(SEVERAL_ELECTIONS_MILLIS);
         cluster.resetConnections(3);
@@ -195,7 +195,7 @@ class WitnessTest {
         assertWaitsFor(2, 3);
     }
 
-    private void cutOffNode3WithReset() {
+    private void partitionNode3WithReset() {
         cluster.isolate(3);
         cluster.resetConnections(3);
         cluster.runForMillis(REGISTRATION_MILLIS);

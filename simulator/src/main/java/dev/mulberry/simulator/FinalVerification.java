@@ -129,7 +129,8 @@ final class FinalVerification {
             return;
         }
 
-        // A refusal is legal while sites are busy or cut off. Now none is, so one order must get every site's quota.
+        // A refusal is legal while sites are busy or partitioned. Now none is, so one order must get every site's
+        // quota.
         long remainder = PROBE_POSTING_QUANTITY - traders.size() * PROBE_ORDER_QUANTITY;
         // The batched baseline grants every 100 ms, so the default wait has no room for a second request.
         Duration quotaWait = Duration.ofMillis(

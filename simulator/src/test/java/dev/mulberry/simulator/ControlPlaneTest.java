@@ -80,7 +80,7 @@ class ControlPlaneTest {
     }
 
     @Test
-    void aHaltAtACutOffSiteOutlivesAConcurrentResume() {
+    void aHaltAtAPartitionedSiteOutlivesAConcurrentResume() {
         runChange("a", "halt", "BOND0");
         simulation.getNetwork().dropMessages(Links.around("c"));
 

@@ -28,7 +28,7 @@ class FailoverStallTest {
         KILL,
         POWER_LOSS,
         PAUSE,
-        CUT_OFF_FROM_PEERS,
+        PARTITIONED_FROM_PEERS,
         DRAIN
     }
 
@@ -47,12 +47,12 @@ class FailoverStallTest {
         "false, KILL, 20",
         "false, POWER_LOSS, 300",
         "false, PAUSE, 300",
-        "false, CUT_OFF_FROM_PEERS, 300",
+        "false, PARTITIONED_FROM_PEERS, 300",
         "false, DRAIN, 20",
         "true, KILL, 20",
         "true, POWER_LOSS, 110",
         "true, PAUSE, 110",
-        "true, CUT_OFF_FROM_PEERS, 200",
+        "true, PARTITIONED_FROM_PEERS, 200",
         "true, DRAIN, 20"
     })
     void faultDelaysNoOrderBeyondItsBound(boolean fastFailureDetection, NodeFault fault, int maxMillis) {
@@ -61,7 +61,7 @@ class FailoverStallTest {
             case KILL -> node.kill();
             case POWER_LOSS -> node.cutPower();
             case PAUSE -> node.pause();
-            case CUT_OFF_FROM_PEERS -> simulation.getNetwork().dropMessages(Links.around(node.getName()));
+            case PARTITIONED_FROM_PEERS -> simulation.getNetwork().dropMessages(Links.around(node.getName()));
             case DRAIN -> runCommand("node.drain", node.getName());
         }
 

@@ -149,7 +149,8 @@ final class ControlRecordBuilder {
                         fill.counterpartyRequestId(),
                         new Party(fill.accountId(), "trader", ""),
                         fill.requestId(),
-                        PriceType.UNIT, /* bustId= */ null))
+                        PriceType.UNIT,
+                        /* bustId= */ null))
                 .toList();
         controls.tradeReads().add(new TradeRead(SITE_A, BOND, builder.nowNanos, trades));
     }

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class EventSubscriptionTest extends SessionFixture implements HistorySource {
     private static final long PAGE_FRONTIER = 1000;
 
-    /** The page passes position 9. Before the digest is read, its site is cut off at 5 and replaced. */
+    /** The page passes position 9. Before the digest is read, its site is retired at 5 and replaced. */
     @Test
     void tokenStopsAtTheFrontierOfItsPageWhenTheSiteIsThenReplaced() {
         startSession(OPTIONS);

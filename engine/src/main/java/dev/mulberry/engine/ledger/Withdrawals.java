@@ -25,8 +25,8 @@ public final class Withdrawals {
     private static final int LIVE_ROWS_PER_RETAINED_SCOPE = 512;
     private static final int MIN_RETAINED_SCOPES = 64;
     private static final int EVICTION_CANDIDATES_PER_INSERT = 8;
-    private static final int EVICTED_CUTOFFS_PER_SCOPE = 8;
-    private static final int EVICTED_CUTOFF_RULES_VERSION = 5;
+    private static final int EVICTED_WATERMARKS_PER_SCOPE = 8;
+    private static final int EVICTED_WATERMARK_RULES_VERSION = 5;
 
     /** State of a later layer that is kept by scope, and evicted with it. */
     public interface ScopeAttachment {
@@ -43,14 +43,14 @@ public final class Withdrawals {
     private final int localSite;
     private final int retainedScopeCount;
     private final RowScan evictionScan;
-    private final EvictedCutoffs evictedCutoffs;
+    private final EvictedWatermarks evictedWatermarks;
     private final CloseWatermarks closeWatermarks;
 
     /** The accounts that may have withdrawn rows. */
     private final IntMap unsweptAccounts;
 
     /** Orders below this timestamp have expired with a close. */
-    private final Scalar closeCutoff;
+    private final Scalar closeWatermark;
 
     Withdrawals(StateStore store, CancelScopes scopes, Postings postings, Controls controls, EngineSettings settings) {
         this.scopes = scopes;
@@ -58,12 +58,12 @@ public final class Withdrawals {
         this.controls = controls;
         localSite = settings.site();
         retainedScopeCount = Math.max(MIN_RETAINED_SCOPES, settings.maxLiveRows() / LIVE_ROWS_PER_RETAINED_SCOPE);
-        evictedCutoffs =
-                new EvictedCutoffs(store, Integer.highestOneBit(retainedScopeCount) * EVICTED_CUTOFFS_PER_SCOPE);
+        evictedWatermarks =
+                new EvictedWatermarks(store, Integer.highestOneBit(retainedScopeCount) * EVICTED_WATERMARKS_PER_SCOPE);
         evictionScan = new RowScan(store, "withdrawals.evictionScan", scopes);
         store.addMergedTable("withdrawals.postedTimestamps", postings.getTable(), Postings.POSTED_TIMESTAMP, 1);
         unsweptAccounts = new IntMap(store, "withdrawals.unsweptAccounts");
-        closeCutoff = store.createScalar("withdrawals.closeCutoff");
+        closeWatermark = store.createScalar("withdrawals.closeCutoff");
         closeWatermarks = new CloseWatermarks(store, postings);
     }
 
@@ -100,7 +100,7 @@ public final class Withdrawals {
     /** Returns whether a mass cancel, swept or not, may cover an order that this site accepted at {@code timestamp}. */
     public boolean hasCoveredOrder(int accountId, int instrumentId, long timestamp, long wallNanos) {
         return coversTimestamp(accountId, instrumentId, localSite, timestamp)
-                || evictedCutoffs.mayCoverOrder(accountId, instrumentId, timestamp, wallNanos);
+                || evictedWatermarks.mayCoverOrder(accountId, instrumentId, timestamp, wallNanos);
     }
 
     /** Returns whether a mass cancel, swept or not, covers {@code timestamp} in the log of {@code site}. */
@@ -132,11 +132,11 @@ public final class Withdrawals {
     }
 
     public boolean isExpiredByClose(long orderTimestamp) {
-        return orderTimestamp < closeCutoff.get();
+        return orderTimestamp < closeWatermark.get();
     }
 
     public void expireOrdersBefore(long timestamp) {
-        closeCutoff.set(timestamp);
+        closeWatermark.set(timestamp);
     }
 
     public boolean isUnswept(int accountId) {
@@ -198,8 +198,8 @@ public final class Withdrawals {
                 && !isUnswept(scopes.getAccountId(scope))
                 && !scopes.getRules5Scopes().awaitsAcknowledgement(scope)
                 && attachments.stream().noneMatch(attachment -> attachment.awaitsAcknowledgement(scope))) {
-            if (controls.getRulesVersion() >= EVICTED_CUTOFF_RULES_VERSION) {
-                evictedCutoffs.addCutoff(
+            if (controls.getRulesVersion() >= EVICTED_WATERMARK_RULES_VERSION) {
+                evictedWatermarks.addWatermark(
                         scopes.getAccountId(scope),
                         scopes.getInstrumentId(scope),
                         Math.max(

@@ -14,7 +14,7 @@ import dev.mulberry.protocol.RequestIdOrder;
 
 /**
  * Keeps out of their books, without cancelling them, the postings that a mass cancel of rules version 5 covers unless it is a repeat. Only a site that is
- * cut off may know of the first copy, so the decision waits until every site has acknowledged the mass cancel.
+ * partitioned may know of the first copy, so the decision waits until every site has acknowledged the mass cancel.
  */
 public final class HeldPostings {
     private final Postings postings;
@@ -91,7 +91,7 @@ public final class HeldPostings {
             return NO_ROW;
         }
         rules5Scopes.setQueued(scope, false);
-        rules5Scopes.finalizeCutoffs(scope);
+        rules5Scopes.finalizeWatermarks(scope);
         return scope;
     }
 

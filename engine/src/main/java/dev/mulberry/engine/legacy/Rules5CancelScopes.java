@@ -22,7 +22,7 @@ import org.agrona.collections.LongLongConsumer;
  * 1 s after them.
  *
  * <p>The latest mass cancel of a scope may repeat one that this site has yet to import. What that copy would not cover
- * is behind a <em>provisional</em> cut-off.
+ * is behind a <em>provisional</em> watermark.
  */
 public final class Rules5CancelScopes {
     /** Two clocks that may stamp differ by no more, so an event that is stamped later than this was accepted later. */
@@ -47,13 +47,13 @@ public final class Rules5CancelScopes {
     /** By site, then by slot: the index of the site's copy, or 0. A client that moves leaves several copies. */
     private static final int COPY_INDEXES = LAYOUT.addLongs(MAX_SITE_COUNT * SLOT_COUNT);
 
-    /** Above this timestamp, the latest mass cancel covers only provisionally. 0 if all its cut-offs are final. */
+    /** Above this timestamp, the latest mass cancel covers only provisionally. 0 if all its watermarks are final. */
     private static final int FINAL_LIMIT = LAYOUT.addLong();
 
     /** The lowest limit among the copies of the latest mass cancel. */
     private static final int EARLIEST_LIMIT = LAYOUT.addLong();
 
-    private static final int PROVISIONAL_CUTOFFS = LAYOUT.addLongs(MAX_SITE_COUNT);
+    private static final int PROVISIONAL_WATERMARKS = LAYOUT.addLongs(MAX_SITE_COUNT);
 
     /** 1 or {@link #POSTPONED} while {@link HeldPostings} refers to the scope. */
     private static final int QUEUED = LAYOUT.addLong();
@@ -154,7 +154,7 @@ public final class Rules5CancelScopes {
         boolean isRepeat = requestId == unlogged.getRequestId(scope);
         if (isRepeat || limit > unlogged.getLimit(scope)) {
             if (!isRepeat) {
-                finalizeUnloggedCutoffs(scope);
+                finalizeUnloggedWatermarks(scope);
                 postponeDecision(scope);
             }
             unlogged.setMassCancel(scope, requestId, limit);
@@ -163,19 +163,19 @@ public final class Rules5CancelScopes {
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
             long timestamp = Math.min(site == localSite ? localLimit : limit, logs.getLastTimestamp(site));
             if (timestamp > finalLimit) {
-                unlogged.raiseCutoff(scope, site, timestamp);
+                unlogged.raiseWatermark(scope, site, timestamp);
             }
             // Only whether the origin is local matters.
-            raiseCutoff(scope, site, Math.min(timestamp, finalLimit), Sites.getFirstPeer(localSite), requestId);
+            raiseWatermark(scope, site, Math.min(timestamp, finalLimit), Sites.getFirstPeer(localSite), requestId);
         }
     }
 
-    private void finalizeUnloggedCutoffs(int scope) {
+    private void finalizeUnloggedWatermarks(int scope) {
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            raiseCutoff(
+            raiseWatermark(
                     scope,
                     site,
-                    unlogged.getCutoff(scope, site) - 1,
+                    unlogged.getWatermark(scope, site) - 1,
                     Sites.getFirstPeer(localSite),
                     unlogged.getRequestId(scope));
         }
@@ -220,7 +220,7 @@ public final class Rules5CancelScopes {
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
             long throughTimestamp =
                     Math.min(table.get(scope, firstColumn + SLOT_LIMITS + slot), logs.getLastTimestamp(site));
-            raiseCutoff(scope, site, throughTimestamp, origin, table.get(scope, slotIdColumns + slot));
+            raiseWatermark(scope, site, throughTimestamp, origin, table.get(scope, slotIdColumns + slot));
         }
     }
 
@@ -239,8 +239,8 @@ public final class Rules5CancelScopes {
                         ? 1
                         : 0;
         if (slot == 0) {
-            // A sweep may be unfinished, so this must lower no cut-off.
-            finalizeCutoffs(scope, Long.MAX_VALUE);
+            // A sweep may be unfinished, so this must lower no watermark.
+            finalizeWatermarks(scope, Long.MAX_VALUE);
             table.set(scope, firstColumn + FINAL_LIMIT, minTimestamp + MAX_CLOCK_DIFFERENCE_NANOS);
             table.set(scope, firstColumn + EARLIEST_LIMIT, Long.MAX_VALUE);
         }
@@ -252,7 +252,7 @@ public final class Rules5CancelScopes {
 
     /** Covers this site's log through {@code timestamp}, for the mass cancel {@code requestId} of {@code origin}. */
     void coverLocalEvents(int scope, int origin, long requestId, long timestamp) {
-        raiseCutoff(scope, localSite, Math.min(timestamp, logs.getLastTimestamp(localSite)), origin, requestId);
+        raiseWatermark(scope, localSite, Math.min(timestamp, logs.getLastTimestamp(localSite)), origin, requestId);
     }
 
     /** Like {@link #addCopy}, but covers nothing more, because a mass cancel dates from its earliest copy. */
@@ -275,7 +275,7 @@ public final class Rules5CancelScopes {
 
     /** Applies the last event of {@code origin}, with which that site learnt of a mass cancel that this site already knows. */
     public void addCopy(int scope, int origin, long requestId, long ageMillis) {
-        raiseCutoff(
+        raiseWatermark(
                 scope,
                 origin,
                 Math.min(computeLimit(origin, ageMillis), logs.getLastTimestamp(origin)),
@@ -296,7 +296,7 @@ public final class Rules5CancelScopes {
         return timestamp <= highestLimit.get();
     }
 
-    /** Raises the cut-off of {@code site} if a mass cancel covers its last event, and returns whether one does. */
+    /** Raises the watermark of {@code site} if a mass cancel covers its last event, and returns whether one does. */
     public boolean coverLastEvent(int scope, int site) {
         boolean hasAppliedMerged = scope != NO_ROW && merged.checkAppliedAll(scope, site);
         return coverBySlots(scope, site, hasAppliedMerged ? RECENT_SLOT_COUNT : SLOT_COUNT);
@@ -313,7 +313,7 @@ public final class Rules5CancelScopes {
         for (int slot = slotCount - 1; scope != NO_ROW && slot >= 0; slot--) {
             if (timestamp <= table.get(scope, firstColumn + SLOT_LIMITS + slot)
                     && !hasImportedCopy(scope, site, slot)) {
-                raiseCutoff(scope, site, timestamp, findOrigin(scope, slot), table.get(scope, slotIdColumns + slot));
+                raiseWatermark(scope, site, timestamp, findOrigin(scope, slot), table.get(scope, slotIdColumns + slot));
                 covered = true;
             }
         }
@@ -322,50 +322,51 @@ public final class Rules5CancelScopes {
 
     /** Returns the id of the mass cancel that set {@link #getProvisionalWatermark}. */
     public long getProvisionalId(int scope, int site) {
-        return unlogged.getCutoff(scope, site) > table.get(scope, firstColumn + PROVISIONAL_CUTOFFS + site)
+        return unlogged.getWatermark(scope, site) > table.get(scope, firstColumn + PROVISIONAL_WATERMARKS + site)
                 ? unlogged.getRequestId(scope)
                 : table.get(scope, slotIdColumns);
     }
 
     public long getProvisionalWatermark(int scope, int site) {
-        return Math.max(table.get(scope, firstColumn + PROVISIONAL_CUTOFFS + site), unlogged.getCutoff(scope, site));
+        return Math.max(
+                table.get(scope, firstColumn + PROVISIONAL_WATERMARKS + site), unlogged.getWatermark(scope, site));
     }
 
     public boolean coversProvisionally(int scope, int site, long timestamp, boolean onlyIfAcceptedHere) {
-        return (!onlyIfAcceptedHere && timestamp < unlogged.getCutoff(scope, site))
-                || (timestamp < table.get(scope, firstColumn + PROVISIONAL_CUTOFFS + site)
+        return (!onlyIfAcceptedHere && timestamp < unlogged.getWatermark(scope, site))
+                || (timestamp < table.get(scope, firstColumn + PROVISIONAL_WATERMARKS + site)
                         && (!onlyIfAcceptedHere || findOrigin(scope, 0) == localSite));
     }
 
-    /** Returns whether no copy that would lower a provisional cut-off can still be imported. */
+    /** Returns whether no copy that would lower a provisional watermark can still be imported. */
     boolean isDecidable(int scope) {
-        boolean hasProvisionalCutoff = false;
+        boolean hasProvisionalWatermark = false;
         boolean isAcknowledged = true;
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            hasProvisionalCutoff |= table.get(scope, firstColumn + PROVISIONAL_CUTOFFS + site) != 0;
+            hasProvisionalWatermark |= table.get(scope, firstColumn + PROVISIONAL_WATERMARKS + site) != 0;
             isAcknowledged &= !isLoggingPeer(site) || hasImportedCopy(scope, site, 0);
         }
-        return (isAcknowledged || !hasProvisionalCutoff) && !unlogged.awaitsImport(scope);
+        return (isAcknowledged || !hasProvisionalWatermark) && !unlogged.awaitsImport(scope);
     }
 
-    /** Makes the provisional cut-offs final, as far as the earliest copy reaches. */
-    void finalizeCutoffs(int scope) {
-        finalizeCutoffs(scope, table.get(scope, firstColumn + EARLIEST_LIMIT));
+    /** Makes the provisional watermarks final, as far as the earliest copy reaches. */
+    void finalizeWatermarks(int scope) {
+        finalizeWatermarks(scope, table.get(scope, firstColumn + EARLIEST_LIMIT));
         if (!unlogged.isApplied(scope)) {
-            finalizeUnloggedCutoffs(scope);
+            finalizeUnloggedWatermarks(scope);
         }
         unlogged.clearScope(scope);
     }
 
-    private void finalizeCutoffs(int scope, long limit) {
+    private void finalizeWatermarks(int scope, long limit) {
         if (table.get(scope, firstColumn + FINAL_LIMIT) == 0) {
             return;
         }
         table.set(scope, firstColumn + FINAL_LIMIT, 0);
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            long throughTimestamp = Math.min(limit, table.get(scope, firstColumn + PROVISIONAL_CUTOFFS + site) - 1);
-            raiseCutoff(scope, site, throughTimestamp, findOrigin(scope, 0), table.get(scope, slotIdColumns));
-            table.set(scope, firstColumn + PROVISIONAL_CUTOFFS + site, 0);
+            long throughTimestamp = Math.min(limit, table.get(scope, firstColumn + PROVISIONAL_WATERMARKS + site) - 1);
+            raiseWatermark(scope, site, throughTimestamp, findOrigin(scope, 0), table.get(scope, slotIdColumns));
+            table.set(scope, firstColumn + PROVISIONAL_WATERMARKS + site, 0);
         }
     }
 
@@ -508,12 +509,12 @@ public final class Rules5CancelScopes {
         return firstColumn + COPY_INDEXES + site * SLOT_COUNT;
     }
 
-    private void raiseCutoff(int scope, int site, long throughTimestamp, int origin, long requestId) {
-        long cutoff = throughTimestamp + 1;
+    private void raiseWatermark(int scope, int site, long throughTimestamp, int origin, long requestId) {
+        long watermark = throughTimestamp + 1;
         if (isProvisional(scope, requestId) && throughTimestamp > table.get(scope, firstColumn + FINAL_LIMIT)) {
-            raiseCell(scope, firstColumn + PROVISIONAL_CUTOFFS + site, cutoff);
-            cutoff = table.get(scope, firstColumn + FINAL_LIMIT) + 1;
+            raiseCell(scope, firstColumn + PROVISIONAL_WATERMARKS + site, watermark);
+            watermark = table.get(scope, firstColumn + FINAL_LIMIT) + 1;
         }
-        scopes.raiseWatermark(scope, site, cutoff - 1, origin == localSite, requestId);
+        scopes.raiseWatermark(scope, site, watermark - 1, origin == localSite, requestId);
     }
 }

@@ -52,7 +52,10 @@ public final class Rules5MassCancels {
     /** Under earlier rules each copy of a mass cancel covers its site's log up to its own timestamp. */
     private static final int EARLIEST_COPY_RULES_VERSION = 5;
 
-    /** Per scope. More could be merged before their originals are imported, and would then cover the postings that follow those. */
+    /**
+     * The early copies that a site logs per scope. With more, the scope could merge two copies before their original
+     * events are imported. A merged copy could then cover a posting that its site accepted after the original.
+     */
     private static final int MAX_EARLY_COPIES_PER_SECOND = 2;
 
     private final ShardState state;
@@ -399,7 +402,7 @@ public final class Rules5MassCancels {
         sweep.startSweep(request.accountId);
     }
 
-    /** A cut-off keeps the id that first raised it, and a merged slot's may be one that the posting's site had already applied. */
+    /** A watermark keeps the id that first raised it, and a merged slot's may be one that the posting's site had already applied. */
     private boolean coverLastEvent(int scope, int origin) {
         if (datesFromEarliestCopy()) {
             rules5Scopes.coverLastEventByRecent(scope, origin);
@@ -420,7 +423,7 @@ public final class Rules5MassCancels {
         coverByAwaitedMassCancel(posted, ALL_INSTRUMENTS);
     }
 
-    /** Both scopes must cover the posting, because the instrument's cut-off may be provisional. */
+    /** Both scopes must cover the posting, because the instrument's watermark may be provisional. */
     private boolean coverByLoggedMassCancels(int origin, Event posted) {
         boolean isCovered = coverLastEvent(scopes.findScope(posted.getAccountId(), posted.getInstrumentId()), origin);
         if (!isCovered || datesFromEarliestCopy()) {

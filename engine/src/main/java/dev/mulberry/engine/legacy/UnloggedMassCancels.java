@@ -6,7 +6,7 @@ import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.state.Table;
 
 /**
- * The provisional cut-offs of each scope's latest mass cancel that was sent ahead, and of which this site has logged no copy. They are
+ * The provisional watermarks of each scope's latest mass cancel that was sent ahead, and of which this site has logged no copy. They are
  * dropped once this site has applied a copy, which sets its own, and become final if a site is lost first.
  */
 final class UnloggedMassCancels {
@@ -24,7 +24,7 @@ final class UnloggedMassCancels {
     /** The number of logs that were closed when the mass cancel arrived. */
     private final int closureCountColumn;
 
-    private final int cutoffColumns;
+    private final int watermarkColumns;
 
     UnloggedMassCancels(Table scopeTable, int firstColumn, Membership membership) {
         table = scopeTable;
@@ -32,7 +32,7 @@ final class UnloggedMassCancels {
         idColumn = firstColumn;
         limitColumn = firstColumn + 1;
         closureCountColumn = firstColumn + 2;
-        cutoffColumns = firstColumn + 3;
+        watermarkColumns = firstColumn + 3;
     }
 
     /** Returns the id of the scope's mass cancel, or 0. */
@@ -44,9 +44,9 @@ final class UnloggedMassCancels {
         return table.get(scope, limitColumn);
     }
 
-    /** Returns the exclusive cut-off in the log of {@code site}. */
-    long getCutoff(int scope, int site) {
-        return table.get(scope, cutoffColumns + site);
+    /** Returns the exclusive watermark in the log of {@code site}. */
+    long getWatermark(int scope, int site) {
+        return table.get(scope, watermarkColumns + site);
     }
 
     void setMassCancel(int scope, long requestId, long limit) {
@@ -55,8 +55,8 @@ final class UnloggedMassCancels {
         table.set(scope, closureCountColumn, membership.countClosures());
     }
 
-    void raiseCutoff(int scope, int site, long throughTimestamp) {
-        table.set(scope, cutoffColumns + site, Math.max(throughTimestamp + 1, getCutoff(scope, site)));
+    void raiseWatermark(int scope, int site, long throughTimestamp) {
+        table.set(scope, watermarkColumns + site, Math.max(throughTimestamp + 1, getWatermark(scope, site)));
     }
 
     void recordApplication(int scope, long requestId) {

@@ -14,7 +14,7 @@ import dev.mulberry.engine.state.SumTrees;
 import dev.mulberry.engine.state.Table;
 
 /**
- * Parks the quota that a book is unlikely to need, so that the peers can reclaim it if this site is cut off, and
+ * Parks the quota that a book is unlikely to need, so that the peers can reclaim it if this site is partitioned, and
  * releases a posting's reserve before its share runs out.
  *
  * <p>The share keeps the forecast demand at the best prices, and an equal quantity of every other posting: dealers

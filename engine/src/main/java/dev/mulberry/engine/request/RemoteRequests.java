@@ -19,7 +19,7 @@ import dev.mulberry.engine.ledger.Request;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Tombstones;
 import dev.mulberry.engine.ledger.Withdrawals;
-import dev.mulberry.engine.legacy.OperatorCutoffs;
+import dev.mulberry.engine.legacy.OperatorWatermarks;
 import dev.mulberry.engine.legacy.Rules3MassCancels;
 import dev.mulberry.engine.legacy.Rules5MassCancels;
 import dev.mulberry.engine.legacy.VenueCloses;
@@ -39,7 +39,7 @@ public final class RemoteRequests {
     private final Rules5MassCancels rules5MassCancels;
     private final Rules3MassCancels rules3MassCancels;
     private final VenueCloses closes;
-    private final OperatorCutoffs operatorCutoffs;
+    private final OperatorWatermarks operatorWatermarks;
     private final WithdrawalSweep sweep;
     private final DeferredCancels deferredCancels;
     private final EarlyCancels earlyCancels;
@@ -66,7 +66,7 @@ public final class RemoteRequests {
         rules5MassCancels = handlers.getRules5MassCancels();
         rules3MassCancels = handlers.getRules3MassCancels();
         closes = handlers.getCloses();
-        operatorCutoffs = handlers.getOperatorCutoffs();
+        operatorWatermarks = handlers.getOperatorWatermarks();
         sweep = handlers.getSweep();
         deferredCancels = handlers.getDeferredCancels();
         earlyCancels = handlers.getEarlyCancels();
@@ -110,7 +110,7 @@ public final class RemoteRequests {
     private void onOtherImportedEvent(int origin, Event event) {
         applyImportedWithdrawals(origin, event);
         closes.onImportedEvent(origin, event);
-        operatorCutoffs.onImportedEvent(origin, event);
+        operatorWatermarks.onImportedEvent(origin, event);
         remoteOrders.onImportedEvent(origin, event);
         consumeEarlyCancel(event);
 

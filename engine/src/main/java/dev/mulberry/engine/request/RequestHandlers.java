@@ -15,7 +15,7 @@ import dev.mulberry.engine.cancel.WithdrawnRows;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.Request;
 import dev.mulberry.engine.ledger.ShardState;
-import dev.mulberry.engine.legacy.OperatorCutoffs;
+import dev.mulberry.engine.legacy.OperatorWatermarks;
 import dev.mulberry.engine.legacy.Rules3MassCancels;
 import dev.mulberry.engine.legacy.Rules5MassCancels;
 import dev.mulberry.engine.legacy.VenueCloses;
@@ -42,7 +42,7 @@ public final class RequestHandlers {
     private final Rules3MassCancels rules3MassCancels;
     private final OperatorWithdrawals operatorWithdrawals;
     private final VenueCloses closes;
-    private final OperatorCutoffs operatorCutoffs;
+    private final OperatorWatermarks operatorWatermarks;
     private final WithdrawalSweep sweep;
     private final DeferredCancels deferredCancels;
     private final EarlyCancels earlyCancels;
@@ -75,7 +75,7 @@ public final class RequestHandlers {
         massCancels = new MassCancels(state, log, sweep, appliedMassCancels, ids, deferredCancels, rules5MassCancels);
         operatorWithdrawals = new OperatorWithdrawals(state, log, sweep, massCancels);
         closes = new VenueCloses(state, log, sweep);
-        operatorCutoffs = new OperatorCutoffs(state, log, sweep);
+        operatorWatermarks = new OperatorWatermarks(state, log, sweep);
         earlyCancels = new EarlyCancels(state);
         remoteOrders = new RemoteOrders(state, log);
         openRequests = new OpenRequests(state, orders, remoteOrders, remoteOrders::describeOrder);
@@ -103,8 +103,8 @@ public final class RequestHandlers {
         return operatorCancels;
     }
 
-    public OperatorCutoffs getOperatorCutoffs() {
-        return operatorCutoffs;
+    public OperatorWatermarks getOperatorWatermarks() {
+        return operatorWatermarks;
     }
 
     Cancels getCancels() {

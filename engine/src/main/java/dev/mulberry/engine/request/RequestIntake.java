@@ -108,7 +108,7 @@ public final class RequestIntake {
             request.defaultTimeoutMillis = Math.max(0, postDecoder.defaultSuspendAfterMillis());
         }
         logInstrumentRules();
-        handlers.getOperatorCutoffs().logAppliedCutoffs();
+        handlers.getOperatorWatermarks().logAppliedWatermarks();
         admitRequest(PostCommandDecoder.TEMPLATE_ID, state.postings().getCount());
     }
 
@@ -208,7 +208,7 @@ public final class RequestIntake {
         return scheduler.hasDeferredCancel();
     }
 
-    /** Runs the close, the review of an operator's cut-off or the oldest deferred cancel. The shard must be able to append events. */
+    /** Runs the close, the review of an operator's watermark or the oldest deferred cancel. The shard must be able to append events. */
     public void runDeferredCancel() {
         if (handlers.getOperatorWithdrawals().hasUnloggedClose()) {
             handlers.getOperatorWithdrawals().logNextClose();
@@ -218,8 +218,8 @@ public final class RequestIntake {
             handlers.getCloses().logDueEvents();
             return;
         }
-        if (handlers.getOperatorCutoffs().hasReview()) {
-            handlers.getOperatorCutoffs().runReview();
+        if (handlers.getOperatorWatermarks().hasReview()) {
+            handlers.getOperatorWatermarks().runReview();
             return;
         }
         int kind = handlers.getDeferredCancels().removeOldest(request);

@@ -12,7 +12,7 @@ import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.Request;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Withdrawals;
-import dev.mulberry.engine.legacy.OperatorCutoffs;
+import dev.mulberry.engine.legacy.OperatorWatermarks;
 import dev.mulberry.engine.legacy.Rules3MassCancels;
 import dev.mulberry.engine.legacy.VenueCloses;
 import dev.mulberry.engine.matching.WaitingOrders;
@@ -39,7 +39,7 @@ public final class RequestScheduler {
     private final Rules3MassCancels rules3MassCancels;
     private final OperatorWithdrawals operatorWithdrawals;
     private final VenueCloses closes;
-    private final OperatorCutoffs operatorCutoffs;
+    private final OperatorWatermarks operatorWatermarks;
     private final WithdrawalSweep sweep;
     private final DeferredCancels deferredCancels;
     private final WithdrawnRows withdrawnRows;
@@ -67,7 +67,7 @@ public final class RequestScheduler {
         rules3MassCancels = handlers.getRules3MassCancels();
         operatorWithdrawals = handlers.getOperatorWithdrawals();
         closes = handlers.getCloses();
-        operatorCutoffs = handlers.getOperatorCutoffs();
+        operatorWatermarks = handlers.getOperatorWatermarks();
         sweep = handlers.getSweep();
         deferredCancels = handlers.getDeferredCancels();
         withdrawnRows = handlers.getWithdrawnRows();
@@ -191,7 +191,9 @@ public final class RequestScheduler {
     }
 
     private boolean hasQueuedCancel() {
-        return deferredCancels.getCount() > 0 || operatorWithdrawals.hasUnloggedClose() || operatorCutoffs.hasReview();
+        return deferredCancels.getCount() > 0
+                || operatorWithdrawals.hasUnloggedClose()
+                || operatorWatermarks.hasReview();
     }
 
     private boolean hasActiveScan() {

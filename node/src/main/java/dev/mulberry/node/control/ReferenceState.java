@@ -27,7 +27,7 @@ import dev.mulberry.node.control.legacy.DisableNumbers;
 import dev.mulberry.node.control.legacy.RestrictionNumbers;
 import dev.mulberry.node.reference.Account;
 import dev.mulberry.node.reference.Firm;
-import dev.mulberry.node.reference.OperatorCutoff;
+import dev.mulberry.node.reference.OperatorWatermark;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.reference.SecretHash;
 import dev.mulberry.node.reference.SiteState;
@@ -229,7 +229,7 @@ final class ReferenceState {
             closes.onVenueHalted(change.getAttribution().site(), change.getId());
         } else if (restriction.kind() == RestrictionKind.ACCOUNT_DISABLE) {
             int accountId = restriction.subjectId();
-            addCutoff(change, accountId, /* cancelPostings= */ true, added.withdrawalId());
+            addWatermark(change, accountId, /* cancelPostings= */ true, added.withdrawalId());
             if (added.withdrawalId() == WithdrawalIds.NONE) {
                 disables.onDisabled(
                         accountId,
@@ -261,7 +261,7 @@ final class ReferenceState {
 
     private void closeVenue(Change change, CloseVenueDecoder close) {
         boolean cancelPostings = close.cancelPostings() != 0;
-        addCutoff(change, Withdrawals.ALL_ACCOUNTS, cancelPostings, close.withdrawalId());
+        addWatermark(change, Withdrawals.ALL_ACCOUNTS, cancelPostings, close.withdrawalId());
         if (close.withdrawalId() == WithdrawalIds.NONE) {
             Attribution author = change.getAttribution();
             closes.onClose(
@@ -279,7 +279,7 @@ final class ReferenceState {
         hasTradingDayChange = true;
         data = data.withScheduleState(step.applyTo(data.getScheduleState()));
         if (step.closes()) {
-            addCutoff(change, Withdrawals.ALL_ACCOUNTS, step.cancelPostings(), step.computeWithdrawalId());
+            addWatermark(change, Withdrawals.ALL_ACCOUNTS, step.cancelPostings(), step.computeWithdrawalId());
         }
         if (step.closes() || step.isLoad()) {
             advanceRestrictionVersion(change);
@@ -313,12 +313,12 @@ final class ReferenceState {
         return installationComplete ? removal.getAttribution().wallNanos() : RestrictionNumbers.NOT_ENDED;
     }
 
-    private void addCutoff(Change change, int accountId, boolean cancelPostings, long withdrawalId) {
+    private void addWatermark(Change change, int accountId, boolean cancelPostings, long withdrawalId) {
         if (withdrawalId != WithdrawalIds.NONE && !withdrawalIds.addId(withdrawalId)) {
             return;
         }
         Attribution attribution = change.getAttribution();
-        data = data.withCutoff(new OperatorCutoff(
+        data = data.withWatermark(new OperatorWatermark(
                 log.getHead().count(),
                 accountId,
                 cancelPostings,

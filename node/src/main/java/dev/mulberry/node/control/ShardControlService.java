@@ -3,7 +3,7 @@ package dev.mulberry.node.control;
 import dev.mulberry.engine.CommandWriter;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.settings.PolicySettings;
-import dev.mulberry.node.reference.OperatorCutoff;
+import dev.mulberry.node.reference.OperatorWatermark;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.shard.Shard;
@@ -113,7 +113,7 @@ final class ShardControlService implements ShardService {
             riskControls.proposeDifference(data);
             quoteProtections.proposeSettings(data);
             proposeDisables(data, shard.getEngine());
-            proposeCutoffs(data, shard.getEngine());
+            proposeWatermarks(data, shard.getEngine());
             proposePhase(data.getVersion(), phase);
             proposeDifference(data, shard.getEngine());
         } else if (data.getVersion() <= appliedVersion) {
@@ -211,27 +211,27 @@ final class ShardControlService implements ShardService {
     }
 
     /** Proposes the new closes and disables, oldest first. A shard without a control version has accepted nothing. */
-    private void proposeCutoffs(ReferenceData data, ShardEngine engine) {
+    private void proposeWatermarks(ReferenceData data, ShardEngine engine) {
         long appliedVersion = engine.getControls().getControlVersion();
         if (appliedVersion == 0) {
             return;
         }
-        for (OperatorCutoff cutoff :
-                data.getCutoffsAfter(appliedVersion).toList().reversed()) {
+        for (OperatorWatermark watermark :
+                data.getWatermarksAfter(appliedVersion).toList().reversed()) {
             proposeCommand(
-                    cutoff.withdrawalId() == WithdrawalIds.NONE
-                            ? commands.writeOperatorCutoff(
-                                    cutoff.version(),
-                                    cutoff.accountId(),
-                                    cutoff.cancelPostings(),
-                                    cutoff.wallNanos(),
-                                    cutoff.operatorSite(),
-                                    cutoff.sequence())
+                    watermark.withdrawalId() == WithdrawalIds.NONE
+                            ? commands.writeOperatorWatermark(
+                                    watermark.version(),
+                                    watermark.accountId(),
+                                    watermark.cancelPostings(),
+                                    watermark.wallNanos(),
+                                    watermark.operatorSite(),
+                                    watermark.sequence())
                             : commands.writeOperatorWithdrawal(
-                                    cutoff.version(),
-                                    cutoff.accountId(),
-                                    cutoff.cancelPostings(),
-                                    cutoff.withdrawalId()));
+                                    watermark.version(),
+                                    watermark.accountId(),
+                                    watermark.cancelPostings(),
+                                    watermark.withdrawalId()));
         }
     }
 

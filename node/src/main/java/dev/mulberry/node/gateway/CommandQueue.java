@@ -331,8 +331,8 @@ final class CommandQueue {
         return nowNanos >= nextExpiryNanos;
     }
 
-    void expireCommands(long nowNanos, boolean partlyCutOff) {
-        overdueCancels.beginScan(partlyCutOff);
+    void expireCommands(long nowNanos, boolean partlyPartitioned) {
+        overdueCancels.beginScan(partlyPartitioned);
         expireFrom(held, nowNanos);
         scanHeldCommands();
         expireFrom(released, nowNanos);

@@ -13,7 +13,7 @@ import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Echoes the heartbeats of one loop's sessions. An echo would keep a client waiting at a node that is cut off from its site,
+ * Echoes the heartbeats of one loop's sessions. An echo would keep a client waiting at a node that is partitioned from its site,
  * so a session gets it only once another node has answered. Without it, the client moves.
  *
  * <p>A session without unanswered requests gets its echo late in any case, so that it stays if no other node is better.
@@ -41,7 +41,8 @@ final class HeartbeatResponder {
 
     void onHeartbeat(Session session, Frame frame) {
         long sequence = frame.decode(new HeartbeatDecoder()).sequence();
-        // A trading client replaces a standby that echoes sooner than a silent one, if both of its nodes are cut off.
+        // A trading client replaces a standby that echoes sooner than a silent one, if both of its nodes are
+        // partitioned.
         boolean standby = !session.isSubscribed() && !session.readsAllAccounts();
         if (standby || !mayBeIsolated()) {
             sendEcho(session, sequence);
@@ -83,7 +84,7 @@ final class HeartbeatResponder {
         withheldSequences.remove(session);
     }
 
-    /** A node that leads every shard hears no other leader. If it is cut off, it stops leading. */
+    /** A node that leads every shard hears no other leader. If it is partitioned, it stops leading. */
     private boolean mayBeIsolated() {
         return context.getNode().getTopology().getReplicaCount() > 1
                 && context.getNowNanos() - lastPeerMessageNanos > ISOLATION_TIMEOUT_NANOS

@@ -19,11 +19,11 @@ final class OverdueCancels {
 
     private final Set<CancelKey> closedSessionKeys = new HashSet<>();
     private final Set<Session> returnedSessions = new HashSet<>();
-    private boolean partlyCutOff;
+    private boolean partlyPartitioned;
     private int reviewedCount;
 
-    void beginScan(boolean newPartlyCutOff) {
-        partlyCutOff = newPartlyCutOff;
+    void beginScan(boolean newPartlyPartitioned) {
+        partlyPartitioned = newPartlyPartitioned;
         closedSessionKeys.clear();
         returnedSessions.clear();
         reviewedCount = 0;
@@ -42,7 +42,7 @@ final class OverdueCancels {
                 session.getReportAccountId(), cancel.instrumentId, cancel.requestId, cancel.withdrawnRequestId);
         if (closedSessionKeys.contains(key)) {
             returnedSessions.add(session);
-        } else if (partlyCutOff && !returnedSessions.contains(session)) {
+        } else if (partlyPartitioned && !returnedSessions.contains(session)) {
             session.logOut(Reason.UNAVAILABLE, LOGOUT_DETAIL);
         }
         return !session.isClosed() || closedSessionKeys.add(key);

@@ -263,7 +263,7 @@ final class ShardChannel {
         }
         if (commands.isExpiryDue(nowNanos)) {
             commands.expireCommands(
-                    nowNanos, /* partlyCutOff= */ !isEstablished() && partialReachability.getAsBoolean());
+                    nowNanos, /* partlyPartitioned= */ !isEstablished() && partialReachability.getAsBoolean());
         }
         boolean replaying = context.isShardReplaying(shardId);
         if (replaying && isEstablished()) {

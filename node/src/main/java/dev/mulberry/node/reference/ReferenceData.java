@@ -31,8 +31,8 @@ public final class ReferenceData {
     public static final String INITIAL_OPERATOR_NAME = "operator";
 
     /** A linked list, newest first, which all versions share. */
-    private record CutoffNode(
-            OperatorCutoff cutoff, @Nullable CutoffNode previous) {}
+    private record WatermarkNode(
+            OperatorWatermark watermark, @Nullable WatermarkNode previous) {}
 
     private long version;
     private NameTable<Instrument> instruments = new NameTable<>(Instrument::id, Instrument::symbol);
@@ -47,7 +47,7 @@ public final class ReferenceData {
     private int postingCloseCount;
     private RestrictionVersion restrictionVersion = RestrictionVersion.INITIAL;
     private SortedMap<Integer, Long> disableVersionsByAccountId = Collections.emptySortedMap();
-    private @Nullable CutoffNode lastCutoff;
+    private @Nullable WatermarkNode lastWatermark;
     private BitSet haltedInstruments = new BitSet();
     private BitSet delistedInstruments = new BitSet();
     private PagedList<InstrumentRules> instrumentRules = new PagedList<>();
@@ -76,7 +76,7 @@ public final class ReferenceData {
         restrictionVersion = original.restrictionVersion;
         disableVersionsByAccountId = original.disableVersionsByAccountId;
         postingCloseCount = original.postingCloseCount;
-        lastCutoff = original.lastCutoff;
+        lastWatermark = original.lastWatermark;
         haltedInstruments = original.haltedInstruments;
         delistedInstruments = original.delistedInstruments;
         instrumentRules = original.instrumentRules;
@@ -244,10 +244,10 @@ public final class ReferenceData {
     }
 
     /** Returns the closes and disables that follow {@code earlierVersion}, newest first. */
-    public Stream<OperatorCutoff> getCutoffsAfter(long earlierVersion) {
-        return Stream.iterate(lastCutoff, Objects::nonNull, CutoffNode::previous)
-                .map(CutoffNode::cutoff)
-                .takeWhile(cutoff -> cutoff.version() > earlierVersion);
+    public Stream<OperatorWatermark> getWatermarksAfter(long earlierVersion) {
+        return Stream.iterate(lastWatermark, Objects::nonNull, WatermarkNode::previous)
+                .map(WatermarkNode::watermark)
+                .takeWhile(watermark -> watermark.version() > earlierVersion);
     }
 
     /** Returns the settings that operators have changed. The component that reads a key defines its format. */
@@ -390,9 +390,9 @@ public final class ReferenceData {
         return copy;
     }
 
-    public ReferenceData withCutoff(OperatorCutoff cutoff) {
+    public ReferenceData withWatermark(OperatorWatermark watermark) {
         ReferenceData copy = new ReferenceData(this);
-        copy.lastCutoff = new CutoffNode(cutoff, lastCutoff);
+        copy.lastWatermark = new WatermarkNode(watermark, lastWatermark);
         return copy;
     }
 

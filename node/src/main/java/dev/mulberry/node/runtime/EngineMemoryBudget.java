@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A posting, a waiting order of any site and a pending request each take a row. An account may add a row while it holds
  * fewer than the node has left. One account thus gets half of the limit, and there is always room for a smaller one. Cancels
  * can exceed that half, so the pending rows of other accounts count only beyond {@link #UNCOUNTED_PENDING_FACTOR}. A cancelled posting is
- * a pending row too: it stays while a site is cut off, and must not keep its dealer from posting the replacement.
+ * a pending row too: it stays while a site is partitioned, and must not keep its dealer from posting the replacement.
  */
 public final class EngineMemoryBudget {
     /** A row takes up to 336 bytes. Rows and retained requests each get half of the memory. */

@@ -9,7 +9,7 @@ import dev.mulberry.node.control.ReferenceState.Restriction;
 import dev.mulberry.node.control.codec.MessageHeaderEncoder;
 import dev.mulberry.node.control.codec.RestrictionKind;
 import dev.mulberry.node.reference.Account;
-import dev.mulberry.node.reference.OperatorCutoff;
+import dev.mulberry.node.reference.OperatorWatermark;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.reference.SecretHash;
 import dev.mulberry.protocol.AccountRole;
@@ -103,11 +103,11 @@ class ReferenceStateTest {
             state.applyChange(new Change(HexFormat.of().parseHex(changeAndState[0])));
             assertThat(describeRestrictions(state.getData())).isEqualTo(changeAndState[1]);
         }
-        assertThat(state.getData().getCutoffsAfter(0)).allMatch(cutoff -> cutoff.withdrawalId() == 0);
+        assertThat(state.getData().getWatermarksAfter(0)).allMatch(watermark -> watermark.withdrawalId() == 0);
     }
 
     @Test
-    void everySiteHasOneCutoffPerIdWhateverOrderItsCopiesArriveIn() {
+    void everySiteHasOneWatermarkPerIdWhateverOrderItsCopiesArriveIn() {
         for (int trial = 0; trial < 200; trial++) {
             List<ReferenceState> sites =
                     Stream.generate(this::createState).limit(3).toList();
@@ -130,8 +130,8 @@ class ReferenceStateTest {
             sites.forEach(site -> sites.forEach(source -> importChanges(site, source)));
 
             for (ReferenceState site : sites) {
-                assertThat(site.getData().getCutoffsAfter(0))
-                        .map(OperatorCutoff::withdrawalId)
+                assertThat(site.getData().getWatermarksAfter(0))
+                        .map(OperatorWatermark::withdrawalId)
                         .containsExactlyInAnyOrderElementsOf(expectedIds);
                 assertThat(site.getData().getCloseCount()).isZero();
             }
@@ -152,7 +152,7 @@ class ReferenceStateTest {
         importChanges(resumed, closed);
         closeVenue(resumed, "monday");
 
-        assertThat(resumed.getData().getCutoffsAfter(0)).hasSize(2);
+        assertThat(resumed.getData().getWatermarksAfter(0)).hasSize(2);
     }
 
     @Test
@@ -161,7 +161,7 @@ class ReferenceStateTest {
         closeVenue(state, "");
         closeVenue(state, "");
 
-        assertThat(state.getData().getCutoffsAfter(0)).hasSize(2);
+        assertThat(state.getData().getWatermarksAfter(0)).hasSize(2);
     }
 
     @ParameterizedTest
@@ -192,7 +192,7 @@ class ReferenceStateTest {
     }
 
     private static String describeRestrictions(ReferenceData data) {
-        return "halted=%s closes=%d/%d disabled=%s due=%s cutoffs=%d"
+        return "halted=%s closes=%d/%d disabled=%s due=%s watermarks=%d"
                 .formatted(
                         data.isVenueHalted(),
                         data.getCloseCount(),
@@ -201,7 +201,7 @@ class ReferenceStateTest {
                         data.getAccountIdsDisabledAfter(data.getVersion() - 1)
                                 .boxed()
                                 .toList(),
-                        data.getCutoffsAfter(0).count());
+                        data.getWatermarksAfter(0).count());
     }
 
     private ReferenceState createState() {

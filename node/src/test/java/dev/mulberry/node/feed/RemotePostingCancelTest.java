@@ -16,7 +16,7 @@ import dev.mulberry.storage.RunningHash;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
-/** A cut-off site cancels postings whose home is another site. A small dealer then cancels an unknown target there. */
+/** A partitioned site cancels postings whose home is another site. A small dealer then cancels an unknown target there. */
 class RemotePostingCancelTest implements EngineListener {
     /** A thousandth of the default heap. */
     private static final long MEMORY_BYTES = (1024L << 20) / 1000;
@@ -26,7 +26,7 @@ class RemotePostingCancelTest implements EngineListener {
 
     private final EngineMemoryBudget budget = new EngineMemoryBudget(MEMORY_BYTES, /* shardCount= */ 1);
     private final ShardEngine homeEngine = new ShardEngine(EngineSettings.createDefault(0, 3), this);
-    private final ShardEngine cutOffEngine =
+    private final ShardEngine partitionedEngine =
             new ShardEngine(EngineSettings.createDefault(1, 3), new EngineListener() {});
     private final CommandWriter commands = new CommandWriter();
     private long previousHash = RunningHash.INITIAL;
@@ -65,7 +65,7 @@ class RemotePostingCancelTest implements EngineListener {
             for (int index = 0; index < budget.getRowLimit(); index++) {
                 int length = commands.writeAmend(accountId, ++requestId, 0, postingId, 101 + index, 0);
                 if (checkCommand(accountId, /* refusable= */ true) == Verdict.ADMITTED) {
-                    applyCommand(cutOffEngine, length);
+                    applyCommand(partitionedEngine, length);
                 }
             }
         }
@@ -73,11 +73,11 @@ class RemotePostingCancelTest implements EngineListener {
         assertThat(budget.getLiveRowCount()).isBetween(budget.getRowLimit(), 2 * budget.getRowLimit());
     }
 
-    /** Imports each event of {@link #homeEngine} into {@link #cutOffEngine}. */
+    /** Imports each event of {@link #homeEngine} into {@link #partitionedEngine}. */
     @Override
     public void onEvent(int origin, long index, long runningHash, Event event) {
         applyCommand(
-                cutOffEngine,
+                partitionedEngine,
                 commands.writeImport(
                         origin,
                         origin,
@@ -97,10 +97,11 @@ class RemotePostingCancelTest implements EngineListener {
             applyCommand(homeEngine, commands.writePost(accountId, ++requestId, 0, Side.SELL, 100, 30, 0, 0));
         }
         for (int accountId = 1; accountId <= LARGE_DEALER_COUNT; accountId++) {
-            applyCommand(cutOffEngine, commands.writeMassCancel(accountId, ++requestId, 0));
+            applyCommand(partitionedEngine, commands.writeMassCancel(accountId, ++requestId, 0));
         }
         for (int index = 0; index < cancelledPostingCount; index++) {
-            applyCommand(cutOffEngine, commands.writeCancel(1 + index % LARGE_DEALER_COUNT, ++requestId, 0, index + 1));
+            applyCommand(
+                    partitionedEngine, commands.writeCancel(1 + index % LARGE_DEALER_COUNT, ++requestId, 0, index + 1));
         }
         commands.writeCancel(SMALL_DEALER_ID, requestId + 2, 0, requestId + 1);
         return checkCommand(SMALL_DEALER_ID, /* refusable= */ false);
@@ -108,9 +109,9 @@ class RemotePostingCancelTest implements EngineListener {
 
     /** Checks the command that {@link #commands} wrote last. */
     private Verdict checkCommand(int accountId, boolean refusable) {
-        budget.setEngine(0, cutOffEngine.getMemory());
+        budget.setEngine(0, partitionedEngine.getMemory());
         budget.refreshTotals(TimeUnit.SECONDS.toNanos(requestId));
-        return new MemoryGuard(budget).checkCommand(cutOffEngine, accountId, commands.getBuffer(), refusable);
+        return new MemoryGuard(budget).checkCommand(partitionedEngine, accountId, commands.getBuffer(), refusable);
     }
 
     private void applyCommand(ShardEngine engine, int length) {

@@ -85,12 +85,12 @@ class EarlyCancelTest {
         long backlogEndIndex = sites.getEngine(A).getLastIndex(A);
         sites.sendMassCancel(A);
         sites.advanceMillis(1500);
-        long cutOffOrderId = sites.placeRestingOrder(C);
+        long partitionedOrderId = sites.placeRestingOrder(C);
         sites.advanceMillis(100);
         assertThat(sites.isFillable(C, orderId)).isTrue();
         sites.network.healLinks();
 
-        sites.waitUntil(() -> !sites.isFillable(C, orderId) && !sites.isFillable(C, cutOffOrderId));
+        sites.waitUntil(() -> !sites.isFillable(C, orderId) && !sites.isFillable(C, partitionedOrderId));
         long laterOrderId = sites.placeRestingOrder(C);
 
         assertThat(sites.getEngine(C).getLastIndex(A)).isLessThan(backlogEndIndex);

@@ -86,7 +86,7 @@ class SiteLossTest {
     }
 
     @Test
-    void failoverInACutOffSiteNeedsNoOtherSite() {
+    void failoverInAPartitionedSiteNeedsNoOtherSite() {
         sites.network.isolateSite(C);
         sites.getShard(C).failOver();
         assertThat(tryFill(C)).isTrue();

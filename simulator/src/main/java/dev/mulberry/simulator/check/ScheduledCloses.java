@@ -4,7 +4,7 @@ import static dev.mulberry.simulator.runtime.Violation.require;
 
 import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.node.control.WithdrawalIds;
-import dev.mulberry.node.reference.OperatorCutoff;
+import dev.mulberry.node.reference.OperatorWatermark;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.reference.RestrictionVersion;
 import dev.mulberry.protocol.TradingPhase;
@@ -57,27 +57,28 @@ final class ScheduledCloses {
         if (loads.isEmpty()) {
             return;
         }
-        for (OperatorCutoff cutoff : data.getCutoffsAfter(0).toList()) {
-            if (cutoff.accountId() == Withdrawals.ALL_ACCOUNTS
-                    && seenCopies.add(new Copy(cutoff.operatorSite(), cutoff.sequence(), cutoff.withdrawalId()))) {
+        for (OperatorWatermark watermark : data.getWatermarksAfter(0).toList()) {
+            if (watermark.accountId() == Withdrawals.ALL_ACCOUNTS
+                    && seenCopies.add(
+                            new Copy(watermark.operatorSite(), watermark.sequence(), watermark.withdrawalId()))) {
                 OperatorCommand.Scope scope =
-                        new OperatorCommand.Scope(OperatorCommand.ALL_ACCOUNTS, cutoff.cancelPostings());
-                Optional<String> id = findId(cutoff);
+                        new OperatorCommand.Scope(OperatorCommand.ALL_ACCOUNTS, watermark.cancelPostings());
+                Optional<String> id = findId(watermark);
                 require(
                         id.isPresent()
                                 || commands.stream()
-                                        .anyMatch(command -> command.site == cutoff.operatorSite()
+                                        .anyMatch(command -> command.site == watermark.operatorSite()
                                                 && command.scope.equals(scope)
                                                 && command.sendNanos > 0),
                         "neither an operator nor the schedule gave %s",
-                        cutoff);
-                id.ifPresent(text -> commands.add(createCommand(cutoff, scope, text, earlierDataBySite)));
+                        watermark);
+                id.ifPresent(text -> commands.add(createCommand(watermark, scope, text, earlierDataBySite)));
             }
         }
     }
 
-    private Optional<String> findId(OperatorCutoff cutoff) {
-        Instant commitTime = Instant.EPOCH.plusNanos(cutoff.wallNanos()).truncatedTo(ChronoUnit.MILLIS);
+    private Optional<String> findId(OperatorWatermark watermark) {
+        Instant commitTime = Instant.EPOCH.plusNanos(watermark.wallNanos()).truncatedTo(ChronoUnit.MILLIS);
         Instant latestTime = commitTime.plusMillis(MAX_LOAD_OFFSET_MILLIS);
         Stream<Instant> closeTimes = loads.stream()
                 .flatMap(load -> Stream.iterate(
@@ -90,25 +91,25 @@ final class ScheduledCloses {
                         loads.stream().anyMatch(load -> load.schedule().getPhaseAt(time) == TradingPhase.CLOSED));
         return Stream.concat(closeTimes, loadTimes)
                 .map(time -> "schedule:" + time)
-                .filter(id -> WithdrawalIds.computeId(Withdrawals.ALL_ACCOUNTS, cutoff.cancelPostings(), id)
-                        == cutoff.withdrawalId())
+                .filter(id -> WithdrawalIds.computeId(Withdrawals.ALL_ACCOUNTS, watermark.cancelPostings(), id)
+                        == watermark.withdrawalId())
                 .findFirst();
     }
 
     private static OperatorCommand createCommand(
-            OperatorCutoff cutoff,
+            OperatorWatermark watermark,
             OperatorCommand.Scope scope,
             String id,
             Map<Integer, ReferenceData> earlierDataBySite) {
-        int site = cutoff.operatorSite();
+        int site = watermark.operatorSite();
         OperatorCommand command = new OperatorCommand(
                 site,
                 scope,
                 id,
                 /* hasId= */ true,
                 /* sendNanos= */ 0,
-                RestrictionVersion.INITIAL.withChange(site, cutoff.sequence() - 1));
-        command.versionAtAnswer = RestrictionVersion.INITIAL.withChange(site, cutoff.sequence());
+                RestrictionVersion.INITIAL.withChange(site, watermark.sequence() - 1));
+        command.versionAtAnswer = RestrictionVersion.INITIAL.withChange(site, watermark.sequence());
         command.reusesSequence = earlierDataBySite.entrySet().stream()
                 .anyMatch(entry -> entry.getKey() != site
                         && command.isIncludedIn(entry.getValue().getRestrictionVersion()));

@@ -24,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
- * The loss of one site while trading and other faults go on. It is cut off, and may also lose its disks or return to old
+ * The loss of one site while trading and other faults go on. It is partitioned, and may also lose its disks or return to old
  * copies of them. The operator retires it, its clients move, and it may be replaced. A second site may be lost
  * during that join.
  */

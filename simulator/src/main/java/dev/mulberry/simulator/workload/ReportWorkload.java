@@ -3,7 +3,6 @@ package dev.mulberry.simulator.workload;
 import static dev.mulberry.simulator.runtime.Violation.require;
 
 import dev.mulberry.client.history.EventToken;
-import dev.mulberry.client.history.HistorySource;
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.OpenRequest;
@@ -16,7 +15,6 @@ import dev.mulberry.client.report.OperatorCancel;
 import dev.mulberry.client.report.Reports;
 import dev.mulberry.client.report.TradeReader;
 import dev.mulberry.client.report.TradeSelection;
-import dev.mulberry.client.session.Query;
 import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.client.session.SessionOptions;
 import dev.mulberry.node.reference.Account;

@@ -10,7 +10,6 @@ import dev.mulberry.client.history.HistorySource;
 import dev.mulberry.client.model.HistoryPage;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.session.MovePolicy;
-import dev.mulberry.client.session.Query;
 import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.node.reference.Account;
 import dev.mulberry.node.runtime.NodeId;
@@ -24,7 +23,6 @@ import dev.mulberry.simulator.runtime.SessionDriver;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -63,7 +61,8 @@ public final class SimulatedSubscriber {
 
     public void subscribeAtAnySite() {
         moveToAnySite();
-        HistorySource source = new SimulatedHistorySource(cluster, () -> driver, account.role() == AccountRole.OPERATOR);
+        HistorySource source =
+                new SimulatedHistorySource(cluster, () -> driver, account.role() == AccountRole.OPERATOR);
         requestBatch(EventSubscription.open(source, EventToken.parse(token.toString()), EventFilter.ALL));
     }
 

@@ -400,7 +400,8 @@ class ReportCheckerTest {
                 ORDER_ID,
                 seller,
                 POSTING_ID,
-                PriceType.UNIT, /* bustId= */ null);
+                PriceType.UNIT,
+                /* bustId= */ null);
     }
 
     private static Trade createTrade(

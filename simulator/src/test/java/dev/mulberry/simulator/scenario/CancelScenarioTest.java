@@ -55,7 +55,7 @@ class CancelScenarioTest extends Scenario {
     }
 
     @Test
-    void moveToACutOffSiteEndsWhatWasPostedThereAndSparesWhatFollowsTheRepeat() {
+    void moveToAPartitionedSiteEndsWhatWasPostedThereAndSparesWhatFollowsTheRepeat() {
         startCluster();
         SimulatedClient movingDealer = connectDealer("a");
         SimulatedClient localDealer = connectSecondSession(movingDealer, "c");
@@ -123,20 +123,20 @@ class CancelScenarioTest extends Scenario {
     }
 
     @Test
-    void healEndsWhatAnotherSessionPostedAtTheCutOffSite() {
+    void healEndsWhatAnotherSessionPostedAtThePartitionedSite() {
         startCluster();
         SimulatedClient dealer = connectDealer("a");
-        SimulatedClient cutOffDealer = connectSecondSession(dealer, "c");
+        SimulatedClient partitionedDealer = connectSecondSession(dealer, "c");
         Fault cut = dropMessages(Links.around("c"));
         runForMillis(3000);
         cancelAll(dealer);
         postOffer(dealer, 7);
         runForMillis(10_000);
-        postOffer(cutOffDealer, 90);
+        postOffer(partitionedDealer, 90);
 
         cut.heal();
         runForMillis(5000);
-        postOffer(cutOffDealer, 50);
+        postOffer(partitionedDealer, 50);
 
         assertThat(buy(connectTrader("b"), 200)).isEqualTo(57);
     }

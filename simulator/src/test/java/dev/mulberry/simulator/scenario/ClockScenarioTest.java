@@ -67,7 +67,7 @@ class ClockScenarioTest extends Scenario {
     }
 
     @Test
-    void scenario29CutOffSiteKeepsFillingWithOneBadClock() {
+    void scenario29PartitionedSiteKeepsFillingWithOneBadClock() {
         openMarket(ClusterSettings.DEFAULT, _ -> Duration.ZERO);
         dropMessages(Links.around("a"));
         runForMillis(5000);

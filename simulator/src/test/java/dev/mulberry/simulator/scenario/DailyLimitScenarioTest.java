@@ -140,7 +140,7 @@ class DailyLimitScenarioTest extends Scenario {
     }
 
     @Test
-    void limitThatIsLoweredDuringAPartitionLeavesRoomForTheCutOffSite() {
+    void limitThatIsLoweredDuringAPartitionLeavesRoomForThePartitionedSite() {
         dropMessages(Links.around("c"));
         setLimit(600);
 
@@ -185,7 +185,7 @@ class DailyLimitScenarioTest extends Scenario {
     }
 
     @Test
-    void cutOffSiteStartsTheNextDayOfTheSchedulesTimeZone() {
+    void partitionedSiteStartsTheNextDayOfTheSchedulesTimeZone() {
         ShortNight night =
                 ShortNight.startingIn(simulation.getCluster().getScheduler().getWallNanos(), 4, 2, 0, false);
         runRows("schedule.load", night.createSchedule().encodeRows());
@@ -193,13 +193,13 @@ class DailyLimitScenarioTest extends Scenario {
         assignFirm("Other Fund", "trader-4", "trader-5");
         runCommand("a", "firms.limit", "Other Fund", "900");
         SimulatedClient connectedTrader = connectTrader("a");
-        SimulatedClient cutOffTrader = connectTrader("c");
+        SimulatedClient partitionedTrader = connectTrader("c");
         assertThat(buy(connectedTrader, 900)).isEqualTo(900);
         dropMessages(Links.around("c"));
         runForMillis(9_000);
 
-        assertThat(buy(cutOffTrader, 301)).isZero();
-        assertThat(buy(cutOffTrader, 300)).isEqualTo(300);
+        assertThat(buy(partitionedTrader, 301)).isZero();
+        assertThat(buy(partitionedTrader, 300)).isEqualTo(300);
         assertThat(buy(connectedTrader, 600)).isEqualTo(600);
     }
 

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Halts and closes reach a site that cannot log events, or is cut off. */
+/** Halts and closes reach a site that cannot log events, or is partitioned. */
 class DelayedRestrictionScenarioTest extends Scenario {
     @BeforeEach
     void openMarket() {

@@ -202,7 +202,7 @@ class OperatorChangeScenarioTest extends OperatorScenario {
     }
 
     @Test
-    void haltReachesAShardLeaderThatIsCutOffFromTheControlLeader() {
+    void haltReachesAShardLeaderThatIsPartitionedFromTheControlLeader() {
         postOffer(connectDealer("a"), 90);
         SimulatedClient trader = connectTrader("a");
         String shardLeader = separateLeaders();

@@ -98,16 +98,16 @@ class ReplacedHostScenarioTest extends Scenario {
 
     @Test
     void emptyDiskAmongRetiredDisksAdoptsNoIdentity() {
-        verifyEmptyDiskAdoptsNoIdentity(/* isSiteCutOff= */ false);
+        verifyEmptyDiskAdoptsNoIdentity(/* isSitePartitioned= */ false);
     }
 
     @Test
-    void emptyDiskAmongRetiredDisksAdoptsNoIdentityWhileItsSiteIsCutOff() {
-        verifyEmptyDiskAdoptsNoIdentity(/* isSiteCutOff= */ true);
+    void emptyDiskAmongRetiredDisksAdoptsNoIdentityWhileItsSiteIsPartitioned() {
+        verifyEmptyDiskAdoptsNoIdentity(/* isSitePartitioned= */ true);
     }
 
     @Test
-    void emptyDiskJoinsARunningSiteThatIsCutOff() {
+    void emptyDiskJoinsARunningSiteThatIsPartitioned() {
         startCluster();
         dropMessages(Links.around("c"));
 
@@ -124,7 +124,7 @@ class ReplacedHostScenarioTest extends Scenario {
         assertThatThrownBy(halt::join).hasMessageContaining("belongs to a retired site");
     }
 
-    private void verifyEmptyDiskAdoptsNoIdentity(boolean isSiteCutOff) {
+    private void verifyEmptyDiskAdoptsNoIdentity(boolean isSitePartitioned) {
         startCluster();
         List<SimulatedNode> peers = List.of(getNode("c1"), getNode("c2"));
         List<MemoryFileSystem> retiredDisks =
@@ -137,7 +137,7 @@ class ReplacedHostScenarioTest extends Scenario {
         List<MemoryFileSystem> currentDisks =
                 peers.stream().map(SimulatedNode::getDisk).toList();
 
-        Fault cut = dropMessages(Links.around("c").and(_ -> isSiteCutOff));
+        Fault cut = dropMessages(Links.around("c").and(_ -> isSitePartitioned));
         peers.forEach(node -> restartOnDisk(node, retiredDisks.get(peers.indexOf(node))));
         restartOnDisk(getNode("c3"), new MemoryFileSystem());
         runForMillis(3000);

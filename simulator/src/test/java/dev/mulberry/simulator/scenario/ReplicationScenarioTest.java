@@ -35,7 +35,7 @@ class ReplicationScenarioTest extends Scenario {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void scenario01ElectsNobodyWhileTheOnlyCopyOfAFillIsCutOff(boolean wiped) {
+    void scenario01ElectsNobodyWhileTheOnlyCopyOfAFillIsPartitioned(boolean wiped) {
         SimulatedClient trader = openMarket(ClusterSettings.DEFAULT);
         MemoryFileSystem oldDisk =
                 wiped ? new MemoryFileSystem() : getNode("a2").getDisk().copy();

@@ -39,7 +39,7 @@ class RiskRulesScenarioTest extends Scenario {
     }
 
     @Test
-    void cutOffSiteWithANewLeaderRefusesMistypedTerms() {
+    void partitionedSiteWithANewLeaderRefusesMistypedTerms() {
         var cut = dropMessages(Links.around("c"));
         awaitLeader("c").kill();
         runForMillis(3_000);

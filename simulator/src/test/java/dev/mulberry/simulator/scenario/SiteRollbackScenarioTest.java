@@ -168,10 +168,10 @@ class SiteRollbackScenarioTest extends Scenario {
         assertThat(buyLocally(connectTrader("c"), 5)).isEqualTo(5);
     }
 
-    /** Only site a has the lost fill. If it is cut off from site b too, the last view that b has from it predates that fill. */
+    /** Only site a has the lost fill. If it is partitioned from site b too, the last view that b has from it predates that fill. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void relayedAnswerLetsNoRolledBackSiteFill(boolean isRelayCutOff) {
+    void relayedAnswerLetsNoRolledBackSiteFill(boolean isRelayPartitioned) {
         startCluster();
         postOffer(connectDealer("b"), 300);
         runForMillis(2000);
@@ -179,7 +179,7 @@ class SiteRollbackScenarioTest extends Scenario {
         List<MemoryFileSystem> backups = copyDisksOfSiteC();
         dropMessages(Links.oneWay("a c", "b").and(Scenario::isEventBatch));
         dropMessages(Links.between("a", "b")
-                .and(message -> isRelayCutOff && message.getSchemaId() == EventBatchDecoder.SCHEMA_ID));
+                .and(message -> isRelayPartitioned && message.getSchemaId() == EventBatchDecoder.SCHEMA_ID));
         assertThat(buyLocally(trader, 5)).isEqualTo(5);
         runForMillis(200);
         trader.moveToSite("a", MovePolicy.ACCEPT_OLDER_STATE);
@@ -191,7 +191,7 @@ class SiteRollbackScenarioTest extends Scenario {
 
         assertThat(buyLocally(connectTrader("c"), 5)).isZero();
         assertThat(runCommand("c", "status").contains("Restore the current disks"))
-                .isEqualTo(!isRelayCutOff);
+                .isEqualTo(!isRelayPartitioned);
         restartSiteC(currentDisks);
     }
 

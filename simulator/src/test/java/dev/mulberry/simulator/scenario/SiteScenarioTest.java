@@ -67,7 +67,7 @@ class SiteScenarioTest extends Scenario {
     }
 
     @Test
-    void cutOffDoesNotFallBetweenTheFillsOfOneOrder() {
+    void cutoffDoesNotFallBetweenTheFillsOfOneOrder() {
         SimulatedClient dealer = connectDealer("b");
         for (int count = 0; count < 60; count++) {
             postOffer(dealer, 3);

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A fault of a node's storage stops no more than it must, and {@code status} names it for as long as it lasts. */
 class StorageFaultScenarioTest extends Scenario {
     @Test
-    void siteWhoseDisksAllHangCountsAsCutOff() {
+    void siteWhoseDisksAllHangCountsAsPartitioned() {
         startCluster();
         SimulatedClient trader = connectTrader("a");
         simulation.awaitOutcome(connectDealer("b")

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one generator measured beside the load. The checker uses only {@code faults} and the step of the host's clock.
  *
- * @param reclaimedRatio null unless the fault schedule cut off a site that held quota
+ * @param reclaimedRatio null unless the fault schedule partitioned a site that held quota
  * @param clusterUsage null for a cluster that the generator did not start
  * @param hostUsage null on a system without {@code /proc}
  * @param trace null until the load has been drained, and in a record of release 0.6.0 or earlier

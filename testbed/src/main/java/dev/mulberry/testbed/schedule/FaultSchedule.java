@@ -82,7 +82,7 @@ public record FaultSchedule(List<TimedFault> faults) {
         return lostSites;
     }
 
-    /** Returns the first interval in which a site is cut off from both peers. */
+    /** Returns the first interval in which a site is partitioned from both peers. */
     public Optional<Isolation> findFirstIsolation() {
         return IntStream.range(0, Protocol.MAX_SITE_COUNT)
                 .mapToObj(this::findFirstIsolation)

@@ -73,7 +73,7 @@ final class ReplayTotals {
         }
     }
 
-    /** Adds what site c holds when the load ends, or when it is cut off. */
+    /** Adds what site c holds when the load ends, or when it is partitioned. */
     void addHoldings(ShardEngine engine) {
         share.add(engine.getShipping().getTotalShare(engine.getSettings().site()));
         reserve.add(engine.getShipping().getTotalReserve(engine.getSettings().site()));

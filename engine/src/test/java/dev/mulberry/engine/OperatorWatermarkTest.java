@@ -13,8 +13,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An operator at site a gives a close or a disable, which has ended when a site applies its cut-off. */
-class OperatorCutoffTest extends ThreeSiteFixture {
+/** An operator at site a gives a close or a disable, which has ended when a site applies its watermark. */
+class OperatorWatermarkTest extends ThreeSiteFixture {
     private static final int SEQUENCE = 10;
 
     @ParameterizedTest
@@ -23,8 +23,8 @@ class OperatorCutoffTest extends ThreeSiteFixture {
         c.clockOffsetNanos = TimeUnit.MILLISECONDS.toNanos(offsetMillis);
         c.offer(1, 90);
         long firstPostingIndex = c.engine.getLastIndex(c.site);
-        applyCutoff(a, accountId, TestSite.START_WALL_NANOS);
-        applyCutoff(c, accountId, TestSite.START_WALL_NANOS);
+        applyWatermark(a, accountId, TestSite.START_WALL_NANOS);
+        applyWatermark(c, accountId, TestSite.START_WALL_NANOS);
         venue.getSites().forEach(TestSite::restartFromSnapshot);
         c.offer(2, 90);
         a.buy(3, TimeInForce.DAY, 5);
@@ -43,7 +43,7 @@ class OperatorCutoffTest extends ThreeSiteFixture {
         venue.advance(60_000);
         c.offer(1, 90);
         b.stamping = false;
-        applyCutoff(b, DEALER, TestSite.START_WALL_NANOS + a.nowNanos);
+        applyWatermark(b, DEALER, TestSite.START_WALL_NANOS + a.nowNanos);
         b.stamping = true;
         b.runDueWork();
 
@@ -56,7 +56,7 @@ class OperatorCutoffTest extends ThreeSiteFixture {
     @ValueSource(booleans = {true, false})
     void changeThatIsDatedInTheFutureSparesLaterPostings(boolean hasValidClock) {
         a.stamping = hasValidClock;
-        applyCutoff(a, DEALER, TestSite.START_WALL_NANOS + TimeUnit.HOURS.toNanos(1));
+        applyWatermark(a, DEALER, TestSite.START_WALL_NANOS + TimeUnit.HOURS.toNanos(1));
         a.stamping = true;
         venue.advance(1100);
 
@@ -76,7 +76,7 @@ class OperatorCutoffTest extends ThreeSiteFixture {
         c.stamping = false;
         venue.advance(3000);
 
-        applyCutoff(c, accountId, TestSite.START_WALL_NANOS + a.nowNanos);
+        applyWatermark(c, accountId, TestSite.START_WALL_NANOS + a.nowNanos);
         c.restartFromSnapshot();
         c.stamping = true;
         c.buy(2, TimeInForce.DAY, 5);
@@ -86,8 +86,8 @@ class OperatorCutoffTest extends ThreeSiteFixture {
         assertThat(c.findEvents(EventType.FILL)).map(Event::getRequestId).containsExactly(2L);
     }
 
-    private void applyCutoff(TestSite site, int accountId, long wallNanos) {
-        site.commit(site.commands.writeOperatorCutoff(
+    private void applyWatermark(TestSite site, int accountId, long wallNanos) {
+        site.commit(site.commands.writeOperatorWatermark(
                 SEQUENCE, accountId, /* cancelPostings= */ true, wallNanos, a.site, SEQUENCE));
     }
 }

@@ -8,7 +8,7 @@ package dev.mulberry.node.reference;
  * @param withdrawalId negative, or 0 for a change from before rules version 6, which alone uses the remaining fields
  * @param sequence the change's position in the log of {@code operatorSite}, which committed it at {@code wallNanos}
  */
-public record OperatorCutoff(
+public record OperatorWatermark(
         long version,
         int accountId,
         boolean cancelPostings,

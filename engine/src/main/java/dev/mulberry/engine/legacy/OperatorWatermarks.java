@@ -25,7 +25,7 @@ import dev.mulberry.engine.state.Table;
  * over 1 s after the operator gave it. That holds even if this site takes the change for a repeat of one that it has run, and for postings
  * that it imports after the change has ended. A site logs CUTOFFS_APPLIED before its first posting that follows a change.
  */
-public final class OperatorCutoffs {
+public final class OperatorWatermarks {
     public static final int FIRST_RULES_VERSION = 5;
 
     private static final RowLayout LAYOUT = KeyedRows.createLayout();
@@ -56,7 +56,7 @@ public final class OperatorCutoffs {
 
     private final Scalar highestLimit;
 
-    public OperatorCutoffs(ShardState state, EventLog log, WithdrawalSweep sweep) {
+    public OperatorWatermarks(ShardState state, EventLog log, WithdrawalSweep sweep) {
         this.state = state;
         withdrawals = state.withdrawals();
         this.log = log;
@@ -74,7 +74,7 @@ public final class OperatorCutoffs {
      *
      * @param accountId {@link Withdrawals#ALL_ACCOUNTS} for a close
      */
-    public void applyCutoff(int accountId, boolean cancelPostings, long wallNanos, int operatorSite, int sequence) {
+    public void applyWatermark(int accountId, boolean cancelPostings, long wallNanos, int operatorSite, int sequence) {
         long limit = wallNanos + Rules5CancelScopes.MAX_CLOCK_DIFFERENCE_NANOS;
         int change = changes.findRow(accountId, operatorSite);
         if (change == NO_ROW) {
@@ -110,7 +110,7 @@ public final class OperatorCutoffs {
     }
 
     /** Must precede each posting. */
-    public void logAppliedCutoffs() {
+    public void logAppliedWatermarks() {
         for (int operatorSite = 0; operatorSite < MAX_SITE_COUNT; operatorSite++) {
             long sequence = appliedSequences.get(operatorSite, 0);
             if (sequence > loggedSequences.get(state.getLocalSite(), operatorSite) && log.canAppend()) {
