@@ -56,7 +56,7 @@ public final class BuyWithRecovery implements SessionListener {
             long requestId = isRestart ? state.requestId() : session.nextRequestId();
             Order order = Order.buy(requestId, bond, Prices.parse(arguments[5]), Long.parseLong(arguments[6]));
 
-            // The id is stored before the order is sent, so that a restart repeats it instead of placing a second order.
+            // The id is stored before the order is sent, so that a restart repeats it and places no second order.
             application.saveState(session, requestId);
             RequestHandle handle = isRestart ? session.resend(order) : session.submit(order);
             long filledQuantity = awaitFilledQuantity(session, order, handle);

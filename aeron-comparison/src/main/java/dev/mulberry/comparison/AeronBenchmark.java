@@ -12,8 +12,8 @@ import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
 
 /**
- * Starts three members, applies load, and writes {@code report.json} with the keys that {@code mulberry bench} uses. The
- * arguments are the tuning, commands per second, seconds, sessions, output directory and base port.
+ * Starts three members, applies load, and writes {@code report.json} with the keys that {@code mulberry bench} uses.
+ * The arguments are the tuning, commands per second, seconds, sessions, output directory and base port.
  */
 public final class AeronBenchmark {
     private static final int WARM_UP_SECONDS = 10;

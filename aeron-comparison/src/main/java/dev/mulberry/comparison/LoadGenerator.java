@@ -9,7 +9,9 @@ import org.HdrHistogram.Histogram;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Sends Poisson open-loop load over several sessions from one spinning thread. Latency runs from intended send times. */
+/**
+ * Sends Poisson open-loop load over several sessions from one spinning thread. Latency runs from intended send times.
+ */
 final class LoadGenerator implements AutoCloseable {
     static final String CHANNEL = "aeron:udp?term-length=2m";
 

@@ -290,7 +290,10 @@ public final class AuditCommand implements Callable<Integer> {
         }
     }
 
-    /** A command fails if the control leader changes, and a join if the retired site's logs take longer to close than the node waits. */
+    /**
+     * A command fails if the control leader changes, and a join if the retired site's logs take longer to close than
+     * the node waits.
+     */
     private static CompletableFuture<String> runSiteCommand(
             Session operator, String command, int site, int attemptCount) {
         CompletableFuture<String> result = operator.runOperatorCommand(command, Protocol.formatSite(site));

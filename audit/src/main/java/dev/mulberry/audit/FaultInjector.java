@@ -29,8 +29,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Applies seeded random faults to a local cluster. Five sequences run at once, so that faults overlap: one for the nodes
- * and disks of each site, one for links and one for clocks. The seed fixes each sequence, but not their interleaving.
+ * Applies seeded random faults to a local cluster. Five sequences run at once, so that faults overlap: one for the
+ * nodes and disks of each site, one for links and one for clocks. The seed fixes each sequence, but not their
+ * interleaving.
  */
 final class FaultInjector {
     private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
@@ -92,8 +93,8 @@ final class FaultInjector {
     }
 
     /**
-     * Cuts links while each site replaces every second one of its nodes and restarts the others, in turn. A
-     * site finishes the pass over its nodes that it has started within {@code duration}.
+     * Cuts links while each site replaces every second one of its nodes and restarts the others, in turn. A site
+     * finishes the pass over its nodes that it has started within {@code duration}.
      */
     void runMaintenance(Maintenance maintenance, long seed, Duration duration)
             throws InterruptedException, ExecutionException {
@@ -202,7 +203,9 @@ final class FaultInjector {
         startNodes(nodes);
     }
 
-    /** Waits until the nodes are ready, because the guarantees allow only a minority of old or empty disks at a time. */
+    /**
+     * Waits until the nodes are ready, because the guarantees allow only a minority of old or empty disks at a time.
+     */
     private void startNodes(List<String> nodes) throws InterruptedException {
         nodes.forEach(node -> applyFault(Kind.RESTART, node));
         long deadlineNanos = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();

@@ -17,7 +17,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 
-/** The procedures of docs/operating/placement.md. Like an operator, it relies on the commands alone for when to proceed. */
+/**
+ * The procedures of docs/operating/placement.md. Like an operator, it relies on the commands alone for when to proceed.
+ */
 final class Maintenance {
     private static final int COMMAND_TIMEOUT_SECONDS = 120;
 

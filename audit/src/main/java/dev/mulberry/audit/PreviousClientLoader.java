@@ -12,8 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Loads this program with the client library, protocol and transport of another release. The class path stays as it is, so the
- * nodes and commands that the program starts are still of this release.
+ * Loads this program with the client library, protocol and transport of another release. The class path stays as it is,
+ * so the nodes and commands that the program starts are still of this release.
  */
 final class PreviousClientLoader extends URLClassLoader {
     PreviousClientLoader(Path releaseDirectory) throws IOException {

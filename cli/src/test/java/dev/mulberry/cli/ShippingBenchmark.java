@@ -38,8 +38,7 @@ import org.HdrHistogram.Histogram;
 
 /**
  * Counts what nine whole nodes log and send per request, in virtual time. Arguments: {@code WORKLOAD ORDERS_PER_SECOND
- * BUSY_SHARE}, where a share of 1 paces shipping as on a busy node.
- * journal/decisions/log-shipping.md has the command.
+ * BUSY_SHARE}, where a share of 1 paces shipping as on a busy node. journal/decisions/log-shipping.md has the command.
  */
 final class ShippingBenchmark {
     private static final Duration DURATION = Duration.ofSeconds(2);

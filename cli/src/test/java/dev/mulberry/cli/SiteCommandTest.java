@@ -49,7 +49,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Rehearses the loss and replacement of a site on real node processes, as {@code docs/internals/sites.md} describes it. */
+/**
+ * Rehearses the loss and replacement of a site on real node processes, as {@code docs/internals/sites.md} describes it.
+ */
 @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SiteCommandTest {
     private static final int NODES_PER_SITE = Integer.getInteger("site.nodeCount", 1);

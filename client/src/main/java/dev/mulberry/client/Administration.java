@@ -20,8 +20,8 @@ import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The operator commands that change reference data, over an operator's session. Each is idempotent, and completes with a
- * JSON summary once every reachable node has applied it. Any site accepts them. A large load is sent as several
+ * The operator commands that change reference data, over an operator's session. Each is idempotent, and completes with
+ * a JSON summary once every reachable node has applied it. Any site accepts them. A large load is sent as several
  * commands, and gives one line of JSON for each.
  */
 public final class Administration {
@@ -76,7 +76,10 @@ public final class Administration {
         return loadAccounts(accounts, Set.of());
     }
 
-    /** Also fails if an account of {@code newNames} exists with another secret, so that success means that its secret works. */
+    /**
+     * Also fails if an account of {@code newNames} exists with another secret, so that success means that its secret
+     * works.
+     */
     public CompletableFuture<String> loadAccounts(List<AccountDefinition> accounts, Set<String> newNames) {
         return loadInBatches(
                 accounts.stream()
@@ -99,8 +102,9 @@ public final class Administration {
     }
 
     /**
-     * Sets the permissions of the listed pairs, and leaves the others and the dealers' own blocks. Works at a site that is partitioned. A
-     * dealer firm's row for all firms is sent after its other rows, so no command of a large load allows what the whole load blocks.
+     * Sets the permissions of the listed pairs, and leaves the others and the dealers' own blocks. Works at a site that
+     * is partitioned. A dealer firm's row for all firms is sent after its other rows, so no command of a large load
+     * allows what the whole load blocks.
      */
     public CompletableFuture<String> loadCounterparties(List<CounterpartyDefinition> permissions) {
         return loadInBatches(
@@ -137,13 +141,18 @@ public final class Administration {
                 formatLimit(suspendAfterMillis));
     }
 
-    /** Limits the value that the orders of {@code firm} fill in one day, at all sites together. 0 removes the limit. The fills of its
-     * postings are neither counted nor limited. */
+    /**
+     * Limits the value that the orders of {@code firm} fill in one day, at all sites together. 0 removes the limit. The
+     * fills of its postings are neither counted nor limited.
+     */
     public CompletableFuture<String> limitFirm(String firm, long maxDailyValue) {
         return runNewCommand("firms.limit", List.of(List.of(firm, Long.toString(maxDailyValue))));
     }
 
-    /** Cancels everything that {@code account} has, and refuses its further requests. Works at a site that is partitioned. */
+    /**
+     * Cancels everything that {@code account} has, and refuses its further requests. Works at a site that is
+     * partitioned.
+     */
     public CompletableFuture<String> disableAccount(String account) {
         return disableAccount(account, generateId());
     }
@@ -182,19 +191,24 @@ public final class Administration {
     }
 
     /**
-     * Replaces a halt or close of the venue with the pre-open, in which postings are accepted and orders are refused. {@link
-     * #resumeTrading} of the empty symbol ends it. Works at a site that is partitioned.
+     * Replaces a halt or close of the venue with the pre-open, in which postings are accepted and orders are refused.
+     * {@link #resumeTrading} of the empty symbol ends it. Works at a site that is partitioned.
      */
     public CompletableFuture<String> startPreOpen() {
         return runNewCommand("pre-open", List.of());
     }
 
-    /** Replaces the schedule. The venue enters its current phase at once, except that an operator's restriction stays. */
+    /**
+     * Replaces the schedule. The venue enters its current phase at once, except that an operator's restriction stays.
+     */
     public CompletableFuture<String> loadSchedule(TradingSchedule schedule) {
         return runNewCommand("schedule.load", schedule.encodeRows());
     }
 
-    /** Returns JSON with a {@code summary} of the phase, and the {@code schedule} as the rows of {@link TradingSchedule#decodeRows}. */
+    /**
+     * Returns JSON with a {@code summary} of the phase, and the {@code schedule} as the rows of
+     * {@link TradingSchedule#decodeRows}.
+     */
     public CompletableFuture<String> readSchedule() {
         return runNewCommand("schedule.show", List.of());
     }

@@ -18,8 +18,8 @@ import java.util.concurrent.Executors;
 import java.util.function.Function;
 
 /**
- * Resolves host names off the event loop, where Netty's default would let one slow DNS answer stall every session. Concurrent
- * lookups of a host share one thread.
+ * Resolves host names off the event loop, where Netty's default would let one slow DNS answer stall every session.
+ * Concurrent lookups of a host share one thread.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Every outcome is passed to a promise.
 final class BackgroundResolvers extends AddressResolverGroup<InetSocketAddress> {

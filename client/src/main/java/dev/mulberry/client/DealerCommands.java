@@ -48,7 +48,10 @@ final class DealerCommands {
                         .toList());
     }
 
-    /** Reads until a page is empty. {@code pageReader} gets the last row so far, whose values are empty for the first page. */
+    /**
+     * Reads until a page is empty. {@code pageReader} gets the last row so far, whose values are empty for the first
+     * page.
+     */
     private static CompletableFuture<List<List<String>>> appendPages(
             Function<List<String>, CompletableFuture<List<List<String>>>> pageReader, List<List<String>> rows) {
         return pageReader

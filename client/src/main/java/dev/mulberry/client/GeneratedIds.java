@@ -4,7 +4,9 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 
-/** The latest request ids of an ascending sequence, in 4 MiB. They are stored in chunks, so that no addition copies any. */
+/**
+ * The latest request ids of an ascending sequence, in 4 MiB. They are stored in chunks, so that no addition copies any.
+ */
 final class GeneratedIds {
     static final int MIN_RETAINED_COUNT = 1 << 19;
     static final int CHUNK_LENGTH = 1 << 10;

@@ -13,8 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Logs whatever the application's listener throws. A session calls it in the middle of state changes, which an exception must not
- * interrupt. The two calls that follow every fill use no lambda, so that they allocate nothing.
+ * Logs whatever the application's listener throws. A session calls it in the middle of state changes, which an
+ * exception must not interrupt. The two calls that follow every fill use no lambda, so that they allocate nothing.
  */
 final class GuardedListener implements SessionListener {
     private static final Logger LOGGER = LoggerFactory.getLogger(GuardedListener.class);

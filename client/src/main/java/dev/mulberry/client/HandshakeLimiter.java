@@ -7,8 +7,9 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 
 /**
- * Bounds one event loop's concurrent connection attempts to one node. Thousands of handshakes that share a thread all finish late,
- * and are abandoned after most of their work; see journal/decisions/handshake-queue.md. Confined to the event loop.
+ * Bounds one event loop's concurrent connection attempts to one node. Thousands of handshakes that share a thread all
+ * finish late, and are abandoned after most of their work; see journal/decisions/handshake-queue.md. Confined to the
+ * event loop.
  */
 final class HandshakeLimiter {
     /** Enough to keep the thread busy over a round trip of 70 ms. */
@@ -22,7 +23,9 @@ final class HandshakeLimiter {
         this.eventLoop = eventLoop;
     }
 
-    /** Runs {@code attempt} now or later. The newest goes first, because the oldest would time out during its handshake. */
+    /**
+     * Runs {@code attempt} now or later. The newest goes first, because the oldest would time out during its handshake.
+     */
     void addAttempt(Runnable attempt) {
         waitingAttempts.add(attempt);
         startAttempts();

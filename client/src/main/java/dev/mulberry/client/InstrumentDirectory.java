@@ -7,8 +7,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The instruments that any session of one {@link MulberryClient} has looked up or listed. Entries never go stale, because
- * an instrument's id and shard never change. Thread-safe.
+ * The instruments that any session of one {@link MulberryClient} has looked up or listed. Entries never go stale,
+ * because an instrument's id and shard never change. Thread-safe.
  */
 public final class InstrumentDirectory {
     private final Map<String, Instrument> instrumentsBySymbol = new ConcurrentHashMap<>();

@@ -64,9 +64,10 @@ public final class MulberryClient implements AutoCloseable {
     }
 
     /**
-     * Creates a client that accepts only nodes whose certificate was issued by the authority in the PEM file and names the
-     * host that was dialled. If the file {@code revoked-keys} is in the same directory, each connection reads it and refuses
-     * the keys that it lists. The client also refuses each key that any of its nodes has reported as revoked.
+     * Creates a client that accepts only nodes whose certificate was issued by the authority in the PEM file and names
+     * the host that was dialled. If the file {@code revoked-keys} is in the same directory, each connection reads it
+     * and refuses the keys that it lists. The client also refuses each key that any of its nodes has reported as
+     * revoked.
      */
     public static MulberryClient create(Path authorityCertificateFile, int threadCount) throws IOException {
         if (threadCount < 1) {
@@ -85,11 +86,11 @@ public final class MulberryClient implements AutoCloseable {
     }
 
     /**
-     * Opens a session through any of {@code siteAddresses}, which must all be nodes of one site. Sessions are assigned to
-     * threads in rotation.
+     * Opens a session through any of {@code siteAddresses}, which must all be nodes of one site. Sessions are assigned
+     * to threads in rotation.
      *
-     * @return a future that completes once the session has logged on and its report streams have started, or fails with a {@code
-     *     MulberryException}. It waits for the streams for 2 s at most; see {@link Session#getStreamStart}
+     * @return a future that completes once the session has logged on and its report streams have started, or fails with
+     *     a {@code MulberryException}. It waits for the streams for 2 s at most; see {@link Session#getStreamStart}
      */
     public CompletableFuture<Session> connect(
             List<InetSocketAddress> siteAddresses, SessionOptions options, SessionListener listener) {
@@ -102,8 +103,11 @@ public final class MulberryClient implements AutoCloseable {
                 .thenApply(unused -> new Session(driver, tracker, directory).recordStartClockId());
     }
 
-    /** Asks every node for the shards that it leads, for {@link SessionOptions#withLeaderRoute}. The routes cover each
-     * shard once. A node that does not answer counts as leading none, and a session moves on if its route's node is down. */
+    /**
+     * Asks every node for the shards that it leads, for {@link SessionOptions#withLeaderRoute}. The routes cover each
+     * shard once. A node that does not answer counts as leading none, and a session moves on if its route's node is
+     * down.
+     */
     public CompletableFuture<List<LeaderRoute>> findLeaderRoutes(
             List<InetSocketAddress> siteAddresses, SessionOptions options) {
         List<CompletableFuture<Long>> masks = siteAddresses.stream()

@@ -44,8 +44,8 @@ public final class RequestHandle {
     }
 
     /**
-     * Completes with the site's first answer, such as {@code QUEUED} or {@code CANCEL_PENDING}. Needs no other site. If another
-     * site accepts a relayed cancel first, the outcome is {@code CANCEL_PENDING} without a report.
+     * Completes with the site's first answer, such as {@code QUEUED} or {@code CANCEL_PENDING}. Needs no other site. If
+     * another site accepts a relayed cancel first, the outcome is {@code CANCEL_PENDING} without a report.
      */
     public CompletableFuture<Outcome> getFirstAnswer() {
         return firstAnswer;
@@ -60,8 +60,8 @@ public final class RequestHandle {
     }
 
     /**
-     * Completes once a second site holds every fill of the outcome. Fails with {@code HISTORY_LOST} if one was lost with its
-     * site, and with {@code UNAVAILABLE} if the cluster has no second site.
+     * Completes once a second site holds every fill of the outcome. Fails with {@code HISTORY_LOST} if one was lost
+     * with its site, and with {@code UNAVAILABLE} if the cluster has no second site.
      */
     public CompletableFuture<Outcome> getConfirmation() {
         return confirmation;
@@ -72,7 +72,10 @@ public final class RequestHandle {
         return index > 0 && reports.get(index - 1).equals(report);
     }
 
-    /** Records {@code report} and returns whether it completed the outcome. A resent order's reports can arrive in any order. */
+    /**
+     * Records {@code report} and returns whether it completed the outcome. A resent order's reports can arrive in any
+     * order.
+     */
     boolean onReport(Report report) {
         boolean isOrder = request instanceof Order;
         reports.add(isOrder ? findInsertionIndex(report) : reports.size(), report);

@@ -19,12 +19,12 @@ import java.util.random.RandomGenerator;
  * Generates the request ids of one account in this process, from the wall clock in microseconds. A clock that is over
  * 500 ms from the venue's reference time is corrected. Thread-safe.
  *
- * <p>Other processes of the account read the same clock. Each therefore uses the ids of one <em>slot</em>, which is a residue modulo
- * {@link #SLOT_COUNT}. It starts with the slot of its first logon, and moves to a free one when a report shows an id in its slot
- * that it did not generate.
+ * <p>Other processes of the account read the same clock. Each therefore uses the ids of one <em>slot</em>, which is a
+ * residue modulo {@link #SLOT_COUNT}. It starts with the slot of its first logon, and moves to a free one when a report
+ * shows an id in its slot that it did not generate.
  *
- * <p>An amend just below the id of an applied one is stale, and another process may have a faster clock. So ids also stay above
- * those in the account's reports.
+ * <p>An amend just below the id of an applied one is stale, and another process may have a faster clock. So ids also
+ * stay above those in the account's reports.
  */
 final class RequestIds implements IdSequence.SlotFilter {
     private static final int SLOT_COUNT = Protocol.REQUEST_ID_SLOT_COUNT;
@@ -63,7 +63,10 @@ final class RequestIds implements IdSequence.SlotFilter {
 
     private volatile long highestEvictedId;
 
-    /** No lower id is from a running clock. It spares the reports of an application's own counter the lock and the clock. */
+    /**
+     * No lower id is from a running clock. It spares the reports of an application's own counter the lock and the
+     * clock.
+     */
     private volatile long minClockId;
 
     RequestIds(IdSequence sequence, LongSupplier wallMicrosClock, RandomGenerator random, int firstSlot) {

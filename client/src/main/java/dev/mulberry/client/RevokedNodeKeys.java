@@ -14,7 +14,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** The node keys that get no secret: those in the file beside the authority's certificate, and those that any node has reported. Thread-safe. */
+/**
+ * The node keys that get no secret: those in the file beside the authority's certificate, and those that any node has
+ * reported. Thread-safe.
+ */
 final class RevokedNodeKeys {
     private final Path file;
     private final List<PublicKey> authorityKeys;
@@ -31,7 +34,10 @@ final class RevokedNodeKeys {
         }
     }
 
-    /** Ignores {@code revocation} unless the authority has signed it. A leaked key's holder could otherwise revoke all other keys. */
+    /**
+     * Ignores {@code revocation} unless the authority has signed it. A leaked key's holder could otherwise revoke all
+     * other keys.
+     */
     void addRevocation(KeyRevocation revocation) {
         if (!reportedHashes.contains(revocation.keyHash())
                 && authorityKeys.stream().anyMatch(revocation::isSignedBy)) {

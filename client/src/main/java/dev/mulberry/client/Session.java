@@ -51,11 +51,11 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * One account's connection to one site. It reconnects, retries and resumes by itself, so the failure of a node costs time
- * and nothing else.
+ * One account's connection to one site. It reconnects, retries and resumes by itself, so the failure of a node costs
+ * time and nothing else.
  *
- * <p>Every method is thread-safe and returns at once; the calls of one thread reach the venue in order. Futures complete on
- * the session's event loop, which must never be blocked, and fail with a {@link MulberryException}.
+ * <p>Every method is thread-safe and returns at once; the calls of one thread reach the venue in order. Futures
+ * complete on the session's event loop, which must never be blocked, and fail with a {@link MulberryException}.
  */
 public final class Session implements AutoCloseable {
     private final SessionDriver driver;
@@ -80,24 +80,28 @@ public final class Session implements AutoCloseable {
         return tracker.getLogon();
     }
 
-    /** Returns the session's event loop, on which an application can run code without synchronizing with its listener. */
+    /**
+     * Returns the session's event loop, on which an application can run code without synchronizing with its listener.
+     */
     public ScheduledExecutorService getExecutor() {
         return driver.getExecutor();
     }
 
     /**
-     * Calls {@code poller} on the session's event loop after each check of its sockets, until it returns false. The loop
-     * does not block meanwhile, which saves a wake-up per answer and takes a whole core.
+     * Calls {@code poller} on the session's event loop after each check of its sockets, until it returns false. The
+     * loop does not block meanwhile, which saves a wake-up per answer and takes a whole core.
      */
     public void startPolling(BooleanSupplier poller) {
         startPolling(Duration.ZERO, poller);
     }
 
     /**
-     * Like {@link #startPolling(BooleanSupplier)}, but the loop sleeps until {@code interval} has passed since its previous
-     * check. All sessions of the loop then share one wake-up per interval, and each answer waits half an interval on average.
+     * Like {@link #startPolling(BooleanSupplier)}, but the loop sleeps until {@code interval} has passed since its
+     * previous check. All sessions of the loop then share one wake-up per interval, and each answer waits half an
+     * interval on average.
      *
-     * @throws IllegalArgumentException if {@code interval} is negative or above 10 ms, which would delay the sessions' timers
+     * @throws IllegalArgumentException if {@code interval} is negative or above 10 ms, which would delay the sessions'
+     *     timers
      */
     public void startPolling(Duration interval, BooleanSupplier poller) {
         driver.getLoop().startPolling(interval, poller);
@@ -105,10 +109,11 @@ public final class Session implements AutoCloseable {
 
     /**
      * Returns an id above all earlier ones of this process. It is the time in microseconds, so ids also rise across
-     * restarts. If the wall clock is over 500 ms from the venue's reference time, it follows the latter.
-     * It is also above the ids in this session's reports from other processes of the account, if their clocks lead by under 5 s.
-     * Processes of one account avoid each other's ids. If two still generate the same one, the later request gets {@code REQUEST_ID_REUSED}.
-     * An application with its own rising sequence can use that instead, but must not mix the two on one account.
+     * restarts. If the wall clock is over 500 ms from the venue's reference time, it follows the latter. It is also
+     * above the ids in this session's reports from other processes of the account, if their clocks lead by under 5 s.
+     * Processes of one account avoid each other's ids. If two still generate the same one, the later request gets
+     * {@code REQUEST_ID_REUSED}. An application with its own rising sequence can use that instead, but must not mix the
+     * two on one account.
      */
     public long nextRequestId() {
         // Their cache misses overlap here. After a lock or a clock read, each would wait for the one before.
@@ -178,17 +183,17 @@ public final class Session implements AutoCloseable {
     }
 
     /**
-     * Returns a future that completes once the reports of every shard have started. It is already complete when {@code connect}
-     * is, unless the node has not reached the leader of some shard. That shard's reports since the logon then follow later.
-     * A session's own requests and reads wait for the stream of their shard in any case.
+     * Returns a future that completes once the reports of every shard have started. It is already complete when
+     * {@code connect} is, unless the node has not reached the leader of some shard. That shard's reports since the
+     * logon then follow later. A session's own requests and reads wait for the stream of their shard in any case.
      */
     public CompletableFuture<Void> getStreamStart() {
         return driver.getCore().getStreamStart().getCompletion().copy();
     }
 
     /**
-     * Pauses or resumes the report stream. After a pause the listener still receives up to one window and one replay page.
-     * Later reports wait in the venue's history, while requests, queries and failover keep working.
+     * Pauses or resumes the report stream. After a pause the listener still receives up to one window and one replay
+     * page. Later reports wait in the venue's history, while requests, queries and failover keep working.
      *
      * @throws IllegalStateException if the session was opened without {@code SessionOptions.withReportWindow}
      */
@@ -199,7 +204,9 @@ public final class Session implements AutoCloseable {
         driver.enqueueTask(() -> driver.getCore().setReportsPaused(paused));
     }
 
-    /** Looks up {@code symbol}, first in the client's directory. Fails with {@code UNKNOWN_INSTRUMENT} if there is none. */
+    /**
+     * Looks up {@code symbol}, first in the client's directory. Fails with {@code UNKNOWN_INSTRUMENT} if there is none.
+     */
     public CompletableFuture<Instrument> findInstrument(String symbol) {
         if (!Instrument.isValidSymbol(symbol)) {
             return CompletableFuture.failedFuture(
@@ -222,7 +229,9 @@ public final class Session implements AutoCloseable {
                         details.stream().map(InstrumentDetails::instrument).toList());
     }
 
-    /** Like {@link #listInstruments}, with each instrument's current tick size, lot size, minimum quantity and state. */
+    /**
+     * Like {@link #listInstruments}, with each instrument's current tick size, lot size, minimum quantity and state.
+     */
     public CompletableFuture<List<InstrumentDetails>> listInstrumentDetails() {
         return appendInstrumentPages(new ArrayList<>());
     }
@@ -256,8 +265,9 @@ public final class Session implements AutoCloseable {
     }
 
     /**
-     * Reads which sites may still lack {@code event}. For that of an {@code AMENDED} report, those sites can fill at the previous
-     * price. The new price is final once the list is empty, which takes one round trip unless a site is unreachable.
+     * Reads which sites may still lack {@code event}. For that of an {@code AMENDED} report, those sites can fill at
+     * the previous price. The new price is final once the list is empty, which takes one round trip unless a site is
+     * unreachable.
      */
     public CompletableFuture<List<Integer>> getPendingSites(EventId event) {
         return sendQuery(Queries.readPendingSites(event));
@@ -269,18 +279,18 @@ public final class Session implements AutoCloseable {
     }
 
     /**
-     * Reads the reports that this site holds for a request of the account, whichever site it was sent to. An empty list does
-     * not show that the request never ran, or never will; {@link #cancelAndResolve} does. Fails with {@code HISTORY_EXPIRED} if
-     * the outcome may be among the archived events.
+     * Reads the reports that this site holds for a request of the account, whichever site it was sent to. An empty list
+     * does not show that the request never ran, or never will; {@link #cancelAndResolve} does. Fails with
+     * {@code HISTORY_EXPIRED} if the outcome may be among the archived events.
      */
     public CompletableFuture<List<Report>> getRequestStatus(Instrument instrument, long requestId) {
         return sendQuery(Queries.readRequestStatus(instrument, requestId));
     }
 
     /**
-     * Settles a request whose outcome is unknown, at any site: sends {@code cancel}, and once that is final reads what its target
-     * did. While the site that may have run the target is unreachable, this waits until it returns or is retired. Fails
-     * if the target's reports may be archived.
+     * Settles a request whose outcome is unknown, at any site: sends {@code cancel}, and once that is final reads what
+     * its target did. While the site that may have run the target is unreachable, this waits until it returns or is
+     * retired. Fails if the target's reports may be archived.
      */
     public CompletableFuture<Resolution> cancelAndResolve(Cancel cancel) {
         return submit(cancel)
@@ -305,14 +315,17 @@ public final class Session implements AutoCloseable {
                         driver::enqueueTask);
     }
 
-    /** Lists the account's live postings and waiting orders at all sites. An operator or viewer gets those of every account. */
+    /**
+     * Lists the account's live postings and waiting orders at all sites. An operator or viewer gets those of every
+     * account.
+     */
     public CompletableFuture<List<OpenRequest>> listOpenRequests() {
         return getReports().listOpenRequests(ReportFilter.ALL).thenApply(OpenRequestList::requests);
     }
 
     /**
-     * Stops {@code clientFirm} from seeing and trading the postings of every dealer of this account's firm. Works at a site that is cut
-     * off, and completes once every reachable site enforces it.
+     * Stops {@code clientFirm} from seeing and trading the postings of every dealer of this account's firm. Works at a
+     * site that is cut off, and completes once every reachable site enforces it.
      */
     public CompletableFuture<ControlChange> blockCounterparty(String clientFirm) {
         return new DealerCommands(this).runChange("block", clientFirm);
@@ -334,9 +347,9 @@ public final class Session implements AutoCloseable {
     }
 
     /**
-     * Has each site withdraw all postings of this dealer account when it sees them trade {@code maxValue} within {@code interval}, and
-     * report {@code QUOTE_PROTECTION_TRIGGERED}. Fills in flight can exceed the value; see docs/integrating/dealer-controls.md. The setting outlasts
-     * the session, and works at a site that is partitioned.
+     * Has each site withdraw all postings of this dealer account when it sees them trade {@code maxValue} within
+     * {@code interval}, and report {@code QUOTE_PROTECTION_TRIGGERED}. Fills in flight can exceed the value; see
+     * docs/integrating/dealer-controls.md. The setting outlasts the session, and works at a site that is partitioned.
      *
      * @param maxValue in units of the currency; 0 removes the protection
      * @param interval 100 ms to 1 hour
@@ -399,8 +412,8 @@ public final class Session implements AutoCloseable {
     }
 
     /**
-     * Returns a token that covers the reports delivered so far. Called from a listener, the future is already complete and
-     * the token includes the current report.
+     * Returns a token that covers the reports delivered so far. Called from a listener, the future is already complete
+     * and the token includes the current report.
      */
     public CompletableFuture<ResumeToken> getResumeToken() {
         SessionCore core = driver.getCore();
@@ -410,8 +423,9 @@ public final class Session implements AutoCloseable {
     }
 
     /**
-     * Continues the session at another site, which the library never does by itself. Reports, queries and cancels follow
-     * it. Any other open request ends as {@code OUTCOME_UNKNOWN} and is not sent again; see {@link #cancelAndResolve}.
+     * Continues the session at another site, which the library never does by itself. Reports, queries and cancels
+     * follow it. Any other open request ends as {@code OUTCOME_UNKNOWN} and is not sent again; see
+     * {@link #cancelAndResolve}.
      *
      * @return a future for the logon at the new site
      */
@@ -436,7 +450,10 @@ public final class Session implements AutoCloseable {
         }
     }
 
-    /** Tells the core which ids precede this session, and which are new. Call it before the application can generate one. */
+    /**
+     * Tells the core which ids precede this session, and which are new. Call it before the application can generate
+     * one.
+     */
     Session recordStartClockId() {
         long boundaryId = getRequestIds().getBoundaryId();
         driver.enqueueTask(() -> {

@@ -5,8 +5,8 @@ import java.util.List;
 import org.agrona.collections.LongArrayList;
 
 /**
- * The deadlines of one event loop's open sessions. Every request moves its session's deadline, so a periodic scan of one
- * array costs far less than a timer per request, and no timeout needs more precision.
+ * The deadlines of one event loop's open sessions. Every request moves its session's deadline, so a periodic scan of
+ * one array costs far less than a timer per request, and no timeout needs more precision.
  */
 final class SessionTimers {
     static final int NO_INDEX = -1;

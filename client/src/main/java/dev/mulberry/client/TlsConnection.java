@@ -151,7 +151,10 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Connec
         attemptRemover = () -> {};
     }
 
-    /** A revoked key fails only this connection, like a node that is down, so that the session continues at another node. */
+    /**
+     * A revoked key fails only this connection, like a node that is down, so that the session continues at another
+     * node.
+     */
     private boolean verifyKey(ChannelHandlerContext context) {
         try {
             SSLSession session =
@@ -177,7 +180,10 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Connec
         driver.pollCore();
     }
 
-    /** Defers the report, because Netty can fail inside {@link #connect} or {@link #write}, which the session is calling. */
+    /**
+     * Defers the report, because Netty can fail inside {@link #connect} or {@link #write}, which the session is
+     * calling.
+     */
     private void reportFailure(Throwable cause) {
         if (!eventLoop.isShuttingDown()) {
             eventLoop.execute(() -> {

@@ -30,9 +30,9 @@ import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
 /**
- * Prints the CPU time and allocation of the session logic per order, with its fill and its confirmation. There is no socket and no
- * TLS. Sessions take turns in random order, so each is out of the processor's cache, as in a process with thousands of them.
- * With the argument {@code generated}, the ids come from the library instead of a counter.
+ * Prints the CPU time and allocation of the session logic per order, with its fill and its confirmation. There is no
+ * socket and no TLS. Sessions take turns in random order, so each is out of the processor's cache, as in a process with
+ * thousands of them. With the argument {@code generated}, the ids come from the library instead of a counter.
  */
 final class SessionBenchmark {
     private static final int SESSION_COUNT = 9400;

@@ -13,7 +13,9 @@ public final class ClockGuard {
     /** A node stamps only while {@code |wall - reference| + uncertainty} is at most this. */
     public static final long MAX_OFFSET_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** A legal timestamp leads its own site's reference time by 500 ms at most; the rest is for that site's estimate. */
+    /**
+     * A legal timestamp leads its own site's reference time by 500 ms at most; the rest is for that site's estimate.
+     */
     private static final long MAX_REMOTE_LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
     private record Reference(TimeEstimate estimate, ReferenceSource source) {}
@@ -39,7 +41,9 @@ public final class ClockGuard {
         return current == null ? null : current.estimate;
     }
 
-    /** Returns reference time, or {@link HybridTimestamp#UNSTAMPED} unless it is known within {@link #MAX_OFFSET_NANOS}. */
+    /**
+     * Returns reference time, or {@link HybridTimestamp#UNSTAMPED} unless it is known within {@link #MAX_OFFSET_NANOS}.
+     */
     public long readReferenceNanos() {
         Reference current = reference;
         long nowNanos = timeSource.getRawMonotonicNanos();

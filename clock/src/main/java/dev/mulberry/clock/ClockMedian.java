@@ -9,9 +9,10 @@ import org.jspecify.annotations.Nullable;
  * site, the sites of a cluster, and NTP servers.
  *
  * <p>With a majority sampled, the median lies between two of the sampled clocks whatever the others read. Either of the
- * two may be the wrong one, so the result is that whole range, narrowed only by the previous reference time. The loss of
- * a clock therefore does not move the reference. A clock far from the median counts as lost. Otherwise the middle one of
- * (-300, 0, +300) would, by stepping 2 s ahead, move the median to +300 and stop the healthy clock at -300 as well.
+ * two may be the wrong one, so the result is that whole range, narrowed only by the previous reference time. The loss
+ * of a clock therefore does not move the reference. A clock far from the median counts as lost. Otherwise the middle
+ * one of (-300, 0, +300) would, by stepping 2 s ahead, move the median to +300 and stop the healthy clock at -300 as
+ * well.
  *
  * <p>Invariant: if the uncertainty interval of the previous reference time overlaps the range of the correct clocks, so
  * does that of the result. No minority of wrong clocks can move reference time out of that range.

@@ -56,7 +56,9 @@ public final class ClockMonitor {
                 : new ClockReading(wallNanos, reference.getTimeAt(nowNanos), reference.getUncertaintyAt(nowNanos));
     }
 
-    /** Records the answer of {@code nodeId} to a probe that this process sent at raw monotonic time {@code sentNanos}. */
+    /**
+     * Records the answer of {@code nodeId} to a probe that this process sent at raw monotonic time {@code sentNanos}.
+     */
     public void recordReply(int nodeId, long sentNanos, ClockReading reading) {
         long nowNanos = timeSource.getRawMonotonicNanos();
         if (sentNanos > nowNanos || sentNanos < nowNanos - MAX_ROUND_TRIP_NANOS) {
@@ -143,7 +145,10 @@ public final class ClockMonitor {
         return true;
     }
 
-    /** Once a precise server is lost, an imprecise one sets the median's uncertainty. That must be no worse than the loss of both. */
+    /**
+     * Once a precise server is lost, an imprecise one sets the median's uncertainty. That must be no worse than the
+     * loss of both.
+     */
     private static boolean isHoldoverMorePrecise(TimeEstimate measured, @Nullable TimeEstimate holdover) {
         return holdover != null
                 && holdover.uncertaintyNanos() + MIN_HOLDOVER_GAIN_NANOS < measured.uncertaintyNanos()
@@ -180,7 +185,9 @@ public final class ClockMonitor {
         return siteMedian != null ? siteMedian : reference;
     }
 
-    /** Returns the median reference time of those of {@code nodeIds} that have one, for a node that has just started. */
+    /**
+     * Returns the median reference time of those of {@code nodeIds} that have one, for a node that has just started.
+     */
     private @Nullable TimeEstimate findPeerReference(List<Integer> nodeIds, long nowNanos) {
         List<TimeEstimate> samples = getFreshSamples(referencesByNode, nodeIds, nowNanos);
         return REFERENCE_MEDIAN.findMedian(samples, samples.size(), null);

@@ -32,7 +32,10 @@ public final class NtpSamples {
         samplesByServer.set(serverIndex, previous == null ? sample : previous.refineWith(sample));
     }
 
-    /** Records by how much a server's rate limit has lengthened the poll interval, so that its sample lasts until the next. */
+    /**
+     * Records by how much a server's rate limit has lengthened the poll interval, so that its sample lasts until the
+     * next.
+     */
     public void setBackoff(int serverIndex, Duration backoff) {
         backoffNanosByServer.set(serverIndex, backoff.toNanos());
     }

@@ -6,8 +6,8 @@ import java.util.Map;
 import java.util.stream.LongStream;
 
 /**
- * The lower bounds on reference time that other nodes' probes carry. A probe can only be late, so its bound needs no round trip,
- * and shows a suspension with frozen clocks as soon as it arrives.
+ * The lower bounds on reference time that other nodes' probes carry. A probe can only be late, so its bound needs no
+ * round trip, and shows a suspension with frozen clocks as soon as it arrives.
  */
 final class ProbeBounds {
     private final Map<Integer, TimeEstimate> boundsByNode = new HashMap<>();
@@ -25,7 +25,9 @@ final class ProbeBounds {
         boundsByNode.remove(nodeId);
     }
 
-    /** Returns the latest time that most nodes of the site of {@code localNodeId}, or most sites, have reached, or 0. */
+    /**
+     * Returns the latest time that most nodes of the site of {@code localNodeId}, or most sites, have reached, or 0.
+     */
     long findMajorityBound(List<List<Integer>> nodeIdsBySite, int localNodeId, long nowNanos) {
         long localBoundNanos = 0;
         LongStream.Builder siteBounds = LongStream.builder();

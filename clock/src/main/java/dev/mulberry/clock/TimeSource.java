@@ -9,9 +9,9 @@ public interface TimeSource {
     long getMonotonicNanos();
 
     /**
-     * Returns monotonic time at the oscillator's own rate, with an origin of its own. A time daemon slews {@link
-     * #getMonotonicNanos} together with the wall clock, so only this clock can measure a slew. The default suits virtual
-     * clocks, which no daemon adjusts.
+     * Returns monotonic time at the oscillator's own rate, with an origin of its own. A time daemon slews
+     * {@link #getMonotonicNanos} together with the wall clock, so only this clock can measure a slew. The default suits
+     * virtual clocks, which no daemon adjusts.
      */
     default long getRawMonotonicNanos() {
         return getMonotonicNanos();

@@ -10,7 +10,9 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 
-/** Clock monitors that probe each other in virtual time, 70 ms apart between sites. Nodes are named a1, b2 and so on. */
+/**
+ * Clock monitors that probe each other in virtual time, 70 ms apart between sites. Nodes are named a1, b2 and so on.
+ */
 final class ClockCluster {
     static final long MILLISECOND_NANOS = 1_000_000;
 

@@ -25,7 +25,8 @@ import java.util.stream.Stream;
  * Streams the data rows of a CSV file.
  *
  * <p>The header is the first row that names every required column, and it determines the field separator. Titles above
- * it, empty rows, code fences, rules, repeated headers, column order, letter case and a byte order mark make no difference.
+ * it, empty rows, code fences, rules, repeated headers, column order, letter case and a byte order mark make no
+ * difference.
  */
 public final class CsvFile {
     private static final char[] SEPARATORS = {',', ';', '\t', '|'};
@@ -47,8 +48,8 @@ public final class CsvFile {
     private CsvFile() {}
 
     /**
-     * Passes each data row of {@code file} to {@code handler}. Column names are in lower snake case. Any other column is an
-     * error, because a misspelt optional column would otherwise read as absent.
+     * Passes each data row of {@code file} to {@code handler}. Column names are in lower snake case. Any other column
+     * is an error, because a misspelt optional column would otherwise read as absent.
      *
      * @throws IllegalArgumentException if the file is malformed or {@code handler} throws this exception; the message
      *     starts with the file name and line number
@@ -60,7 +61,8 @@ public final class CsvFile {
     }
 
     /**
-     * Like the other overload, and also permits {@code ignoredColumns}. Those read as absent, even if they are optional columns.
+     * Like the other overload, and also permits {@code ignoredColumns}. Those read as absent, even if they are optional
+     * columns.
      *
      * @return a note for each row that was skipped as a title
      */
@@ -97,7 +99,10 @@ public final class CsvFile {
         return checkRowsAboveHeader(file, header, hasLowerCaseKeys.get(), requiredColumns.size(), handler);
     }
 
-    /** Sorting can move the header down, but leaves no empty row between it and the data above it. Returns a note for each skipped row. */
+    /**
+     * Sorting can move the header down, but leaves no empty row between it and the data above it. Returns a note for
+     * each skipped row.
+     */
     private static List<String> checkRowsAboveHeader(
             Path file, Header header, boolean hasLowerCaseKeys, int requiredColumnCount, Consumer<CsvRow> handler)
             throws IOException {
@@ -161,14 +166,17 @@ public final class CsvFile {
         }
     }
 
-    /** Like {@link #readRows} for a file that a program wrote: it ignores other columns, and stops when {@code handler} returns false. */
+    /**
+     * Like {@link #readRows} for a file that a program wrote: it ignores other columns, and stops when {@code handler}
+     * returns false.
+     */
     public static void scanRows(Path file, List<String> requiredColumns, Predicate<CsvRow> handler) throws IOException {
         readRecords(file, findHeader(file, requiredColumns, List.of()), handler);
     }
 
     /**
-     * Returns the name under which {@code file} has a required column: {@code column}, or else one of its {@code aliases}.
-     * Without any of them it returns {@code column}, which a read then reports as missing.
+     * Returns the name under which {@code file} has a required column: {@code column}, or else one of its
+     * {@code aliases}. Without any of them it returns {@code column}, which a read then reports as missing.
      *
      * @throws IllegalArgumentException if the file has several of the aliases instead of {@code column}
      */
@@ -284,7 +292,10 @@ public final class CsvFile {
         }
     }
 
-    /** Prefixes {@code message} with its location. It may quote a field, whose control characters must not reach a terminal. */
+    /**
+     * Prefixes {@code message} with its location. It may quote a field, whose control characters must not reach a
+     * terminal.
+     */
     public static String formatError(Path file, long lineNumber, String message) {
         return file + " line " + lineNumber + ": " + message.replaceAll("\\p{Cc}", "<control character>");
     }

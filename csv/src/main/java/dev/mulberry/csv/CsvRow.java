@@ -40,7 +40,10 @@ public final class CsvRow {
         this.redactsValues = redactsValues;
     }
 
-    /** Returns this row with getters whose errors omit the value. A missing field or separator moves a secret to another column. */
+    /**
+     * Returns this row with getters whose errors omit the value. A missing field or separator moves a secret to another
+     * column.
+     */
     public CsvRow withRedactedErrors() {
         return new CsvRow(header, lineNumber, fields, /* redactsValues= */ true);
     }

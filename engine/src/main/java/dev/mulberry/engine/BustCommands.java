@@ -12,7 +12,10 @@ import dev.mulberry.engine.ledger.ShardState;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Writes and runs an operator's bust. The engine remembers no fills, so the leader reads the fill and puts it into the command. */
+/**
+ * Writes and runs an operator's bust. The engine remembers no fills, so the leader reads the fill and puts it into the
+ * command.
+ */
 public final class BustCommands {
     private BustCommands() {}
 
@@ -31,8 +34,8 @@ public final class BustCommands {
     }
 
     /**
-     * Applies the command whose body has {@code length} bytes at {@code offset}. A shard that may not log ignores it, and the operator's
-     * client repeats it until it has an effect.
+     * Applies the command whose body has {@code length} bytes at {@code offset}. A shard that may not log ignores it,
+     * and the operator's client repeats it until it has an effect.
      */
     public static void applyCommand(ShardState state, EventLog log, DirectBuffer buffer, int offset, int length) {
         Event bust = new Event();

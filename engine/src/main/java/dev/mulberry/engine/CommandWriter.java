@@ -193,8 +193,8 @@ public final class CommandWriter {
     }
 
     /**
-     * Appends the encoded {@link ClientReference} in {@code source} to the post or order of {@code commandLength} bytes that was
-     * just written, unless it is empty. Returns the command's new length.
+     * Appends the encoded {@link ClientReference} in {@code source} to the post or order of {@code commandLength} bytes
+     * that was just written, unless it is empty. Returns the command's new length.
      */
     public int appendClientReference(int commandLength, DirectBuffer source, int offset, int length) {
         if (length <= ClientReference.EMPTY_ENCODED_LENGTH) {

@@ -4,7 +4,9 @@ import dev.mulberry.engine.state.RowMeter;
 import dev.mulberry.engine.state.RowPool;
 import java.util.function.IntSupplier;
 
-/** The tables of one engine that clients can grow. Any thread may read their counts, and may see slightly old values. */
+/**
+ * The tables of one engine that clients can grow. Any thread may read their counts, and may see slightly old values.
+ */
 public record EngineMemory(
         RowMeter meter,
         RowPool postings,

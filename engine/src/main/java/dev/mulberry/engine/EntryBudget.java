@@ -3,7 +3,10 @@ package dev.mulberry.engine;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.state.WorkBudget;
 
-/** Sizes the {@link WorkBudget} of each entry. For entries of earlier rules it counts steps instead. Not part of the state. */
+/**
+ * Sizes the {@link WorkBudget} of each entry. For entries of earlier rules it counts steps instead. Not part of the
+ * state.
+ */
 final class EntryBudget {
     private static final int STEPS_PER_ENTRY = 192;
     private static final int STEPS_PER_COMMAND = 4;

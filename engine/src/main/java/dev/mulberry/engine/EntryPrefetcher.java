@@ -22,8 +22,8 @@ import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
 
 /**
- * Reads the keys of commands and imported events a window ahead of their execution, and has their rows loaded. It changes no state,
- * and skips what is malformed.
+ * Reads the keys of commands and imported events a window ahead of their execution, and has their rows loaded. It
+ * changes no state, and skips what is malformed.
  */
 final class EntryPrefetcher {
     /** The misses of this many lookups overlap fully, and their rows stay in the L2 cache. */

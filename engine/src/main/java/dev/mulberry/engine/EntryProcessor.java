@@ -142,7 +142,10 @@ final class EntryProcessor {
         listener.onEntryWork(budget.getInputCount(), state.budget().getSpentRowCount());
     }
 
-    /** Comes last, so that it never delays the consequences of a command. Each kind of work has a minimum, so none starves another. */
+    /**
+     * Comes last, so that it never delays the consequences of a command. Each kind of work has a minimum, so none
+     * starves another.
+     */
     private void runBackgroundWork() {
         long nowNanos = state.clock().getShardTimeNanos();
         budget.ensureSteps(MIN_SCAN_STEPS);
@@ -185,7 +188,10 @@ final class EntryProcessor {
                 && (scheduler.getNextScanNanos() <= nowNanos || isParkingOverdue());
     }
 
-    /** After a large load, restart or fence, every book is due at once, and parking is a scan. A due time of 0 is the search for blocks. */
+    /**
+     * After a large load, restart or fence, every book is due at once, and parking is a scan. A due time of 0 is the
+     * search for blocks.
+     */
     private boolean isParkingOverdue() {
         long dueNanos = orderProcessor.getDueNanos(StepKind.PARKING);
         return dueNanos > 0 && dueNanos < state.clock().getShardTimeNanos() - MAX_PARKING_DELAY_NANOS;

@@ -28,7 +28,9 @@ public final class EntryWriter {
     private final EntryHeaderEncoder entryHeader = new EntryHeaderEncoder();
     private int length = HEADER_BYTES;
 
-    /** Returns the header length of the entry at {@code offset}. Earlier releases wrote less than {@link #HEADER_BYTES}. */
+    /**
+     * Returns the header length of the entry at {@code offset}. Earlier releases wrote less than {@link #HEADER_BYTES}.
+     */
     static int readHeaderLength(DirectBuffer entry, int offset, int entryLength) {
         if (entryLength < MessageHeaderEncoder.ENCODED_LENGTH) {
             return HEADER_BYTES;
@@ -68,12 +70,18 @@ public final class EntryWriter {
         setScansDeferred(false);
     }
 
-    /** Sets whether the entry whose header was just written leaves scans and sweeps to later ones. Rules before version 6 ignore it. */
+    /**
+     * Sets whether the entry whose header was just written leaves scans and sweeps to later ones. Rules before version
+     * 6 ignore it.
+     */
     public void setScansDeferred(boolean isDeferred) {
         entryHeader.scansDeferred(CommandWriter.encodeFlag(isDeferred));
     }
 
-    /** Sets the reference time of the header that was just written. {@code newLeadership} holds until a leader has stamped an entry. */
+    /**
+     * Sets the reference time of the header that was just written. {@code newLeadership} holds until a leader has
+     * stamped an entry.
+     */
     public void setReferenceTime(long timeNanos, long uncertaintyNanos, boolean newLeadership) {
         entryHeader
                 .earliestReferenceNanos(timeNanos - uncertaintyNanos)

@@ -17,8 +17,8 @@ import org.agrona.ExpandableArrayBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds the engine of a site that joins as a new incarnation from stored origin logs, by the imports with which a replacement
- * site does. The engine logs nothing. See journal/decisions/backup-and-restore.md.
+ * Builds the engine of a site that joins as a new incarnation from stored origin logs, by the imports with which a
+ * replacement site does. The engine logs nothing. See journal/decisions/backup-and-restore.md.
  */
 public final class HistoryReplayer implements AutoCloseable {
     /** No restore reaches this incarnation, so an engine that awaits it takes any history. */
@@ -49,7 +49,9 @@ public final class HistoryReplayer implements AutoCloseable {
         return engine;
     }
 
-    /** Imports all events. The one with the lowest timestamp has all its causes, and only an IMPORTED event adds any. */
+    /**
+     * Imports all events. The one with the lowest timestamp has all its causes, and only an IMPORTED event adds any.
+     */
     public void replayLogs(List<? extends EventSource> sourcesByOrigin) throws IOException {
         List<@Nullable HistoryEvent> heads = new ArrayList<>();
         for (EventSource source : sourcesByOrigin) {
@@ -71,8 +73,8 @@ public final class HistoryReplayer implements AutoCloseable {
     }
 
     /**
-     * Continues the first open log with VENUE_RESTORED, which ends every log here and starts {@code incarnation} of every site.
-     * An IMPORTED event precedes it, so that whoever imports it has the other logs.
+     * Continues the first open log with VENUE_RESTORED, which ends every log here and starts {@code incarnation} of
+     * every site. An IMPORTED event precedes it, so that whoever imports it has the other logs.
      */
     public void appendRestore(int incarnation, long afterTimestamp) throws CorruptDataException {
         int siteCount = engine.getSettings().siteCount();
@@ -109,7 +111,9 @@ public final class HistoryReplayer implements AutoCloseable {
         engine.releaseMemory();
     }
 
-    /** Imports {@code first} and its successors up to the next IMPORTED event, and returns the event that follows them. */
+    /**
+     * Imports {@code first} and its successors up to the next IMPORTED event, and returns the event that follows them.
+     */
     private @Nullable HistoryEvent importRun(int origin, HistoryEvent first, EventSource source) throws IOException {
         HistoryEvent event = first;
         int length = 0;

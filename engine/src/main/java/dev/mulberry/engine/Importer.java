@@ -21,8 +21,8 @@ import org.agrona.DirectBuffer;
  * Applies a batch of another site's events. The import cursor, which is the end of the origin log at this site, is the
  * whole exactly-once mechanism: events at or below it are skipped, and a batch beyond it is refused.
  *
- * <p>Only the longest prefix whose dependencies are present is imported. Two batches can each depend on the start of the
- * other, so waiting for a whole batch would deadlock.
+ * <p>Only the longest prefix whose dependencies are present is imported. Two batches can each depend on the start of
+ * the other, so waiting for a whole batch would deadlock.
  */
 final class Importer {
     static final int EVENTS_OFFSET = ImportCommandDecoder.BLOCK_LENGTH + ImportCommandDecoder.eventsHeaderLength();
@@ -92,7 +92,9 @@ final class Importer {
         return (int) (logs.getLastIndex(origin) - previousIndex);
     }
 
-    /** Checks the whole batch against its hashes, and against this site's copy of the log, before applying any of it. */
+    /**
+     * Checks the whole batch against its hashes, and against this site's copy of the log, before applying any of it.
+     */
     private ImportResult verifyAndImport(int origin, DirectBuffer buffer, int start, int limit) {
         long hash = command.previousHash();
         long hashAtCursor = hash;

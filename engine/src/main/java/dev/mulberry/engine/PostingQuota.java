@@ -5,8 +5,8 @@ import dev.mulberry.protocol.Side;
 import java.util.List;
 
 /**
- * Where one posting's quantity is, as far as this site knows:
- * {@code issued = filled + retired + shares + reserves + inFlight + inDoubt}.
+ * Where one posting's quantity is, as far as this site knows: {@code issued = filled + retired + shares + reserves +
+ * inFlight + inDoubt}.
  *
  * @param shares three quantities, by site
  * @param reserves three quantities, by site

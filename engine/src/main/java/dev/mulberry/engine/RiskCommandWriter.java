@@ -10,7 +10,10 @@ import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 
-/** Encodes the control commands that {@link RiskCommands} applies. Each method overwrites the buffer, and returns the command's length. */
+/**
+ * Encodes the control commands that {@link RiskCommands} applies. Each method overwrites the buffer, and returns the
+ * command's length.
+ */
 public final class RiskCommandWriter {
     private final MutableDirectBuffer buffer = new ExpandableArrayBuffer();
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();

@@ -13,8 +13,8 @@ import dev.mulberry.protocol.PriceType;
 import org.agrona.DirectBuffer;
 
 /**
- * Applies the commands of the risk controls. No control can be set before every site has rules version 6, so they apply even in a shard
- * that has yet to learn that version.
+ * Applies the commands of the risk controls. No control can be set before every site has rules version 6, so they apply
+ * even in a shard that has yet to learn that version.
  */
 final class RiskCommands {
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();

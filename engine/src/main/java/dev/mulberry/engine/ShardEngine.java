@@ -16,13 +16,14 @@ import org.agrona.DirectBuffer;
  * The deterministic state machine of one shard at one site. It applies committed entries only, so it has no speculative
  * state, and equal entries give equal events and equal state hashes.
  *
- * <p>It reports its log positions itself. Other reads go through {@link ShardQueries}, {@link ShippingView} and {@link
- * ControlView}, which are valid as long as the engine is.
+ * <p>It reports its log positions itself. Other reads go through {@link ShardQueries}, {@link ShippingView} and
+ * {@link ControlView}, which are valid as long as the engine is.
  *
  * <p>Confined to one thread. A snapshot may be written, and a new engine read from one, on any thread. An
  * {@link IllegalStateException} from {@link #apply} is a broken invariant and must stop the replica.
  *
- * <p>Its tables are in native memory, which is freed once the engine is unreachable. The owner keeps it in a field during any query.
+ * <p>Its tables are in native memory, which is freed once the engine is unreachable. The owner keeps it in a field
+ * during any query.
  */
 public final class ShardEngine {
     public static final long NO_DEADLINE = Long.MAX_VALUE;
@@ -80,8 +81,8 @@ public final class ShardEngine {
     }
 
     /**
-     * Announces the next entry that has been neither applied nor announced, so that the cache misses of several small entries overlap.
-     * It is only a hint, and changes no result.
+     * Announces the next entry that has been neither applied nor announced, so that the cache misses of several small
+     * entries overlap. It is only a hint, and changes no result.
      *
      * @return whether announcing another entry is useful
      */
@@ -89,12 +90,18 @@ public final class ShardEngine {
         return prefetcher.announceEntry(entry, offset, length);
     }
 
-    /** Returns whether the last entry has completed a {@link SiteSnapshot}. {@link #adoptSiteSnapshot} must then precede any other call. */
+    /**
+     * Returns whether the last entry has completed a {@link SiteSnapshot}. {@link #adoptSiteSnapshot} must then precede
+     * any other call.
+     */
     public boolean hasStagedSiteSnapshot() {
         return getSiteSnapshots().hasStagedSnapshot();
     }
 
-    /** Returns the engine that replaces this one, or nothing if this one has imported an event that the staged snapshot lacks. */
+    /**
+     * Returns the engine that replaces this one, or nothing if this one has imported an event that the staged snapshot
+     * lacks.
+     */
     public Optional<ShardEngine> adoptSiteSnapshot(EngineListener listener) {
         return getSiteSnapshots().takeStagedSnapshot().map(sharedParts -> {
             ShardEngine successor = new ShardEngine(getSettings(), listener);
@@ -111,7 +118,9 @@ public final class ShardEngine {
         return processor.getSiteSnapshots();
     }
 
-    /** Frees the native memory without waiting for the garbage collector. Only snapshots and log positions stay valid. */
+    /**
+     * Frees the native memory without waiting for the garbage collector. Only snapshots and log positions stay valid.
+     */
     public void releaseMemory() {
         state.store().close();
     }

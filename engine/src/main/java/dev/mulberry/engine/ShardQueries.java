@@ -67,7 +67,11 @@ public final class ShardQueries {
         return levels;
     }
 
-    /** Like {@link #getBookLevels}, without the postings that {@code clientFirmId} may not trade. It tells {@code rowCountConsumer} how many postings it visited. If {@link #MAX_SCREENED_POSTINGS} do not reach the end of a level, that level is the last and incomplete. */
+    /**
+     * Like {@link #getBookLevels}, without the postings that {@code clientFirmId} may not trade. It tells
+     * {@code rowCountConsumer} how many postings it visited. If {@link #MAX_SCREENED_POSTINGS} do not reach the end of
+     * a level, that level is the last and incomplete.
+     */
     public List<BookLevel> getPermittedBookLevels(
             int instrumentId, Side side, int maxLevelCount, int clientFirmId, LongConsumer rowCountConsumer) {
         if (!state.mayBlockFirm(clientFirmId)) {
@@ -111,8 +115,8 @@ public final class ShardQueries {
     }
 
     /**
-     * Adds to {@code quotas} the instrument's postings among {@code maxRowCount} rows from {@code cursor}, which starts at 0. A
-     * posting keeps its row, on every replica, so a scan finds each one that stays live exactly once.
+     * Adds to {@code quotas} the instrument's postings among {@code maxRowCount} rows from {@code cursor}, which starts
+     * at 0. A posting keeps its row, on every replica, so a scan finds each one that stays live exactly once.
      *
      * @return the next cursor, or 0 at the end
      */
@@ -125,7 +129,9 @@ public final class ShardQueries {
         return lastRow == postings.getLastRow() ? 0 : lastRow;
     }
 
-    /** Returns whether the CANCEL_PENDING event {@code cancelPending} names an open posting and has no final answer yet. */
+    /**
+     * Returns whether the CANCEL_PENDING event {@code cancelPending} names an open posting and has no final answer yet.
+     */
     public boolean isPostingCancelPending(Event cancelPending) {
         // A copy of the cancel at another site may be final already, but that would have closed the posting.
         int posting = state.postings()
@@ -137,7 +143,10 @@ public final class ShardQueries {
         return posting != NO_ROW && state.pending().containsRequest(cancelPending);
     }
 
-    /** Passes to {@code consumer} the instrument of each {@linkplain #isFillable fillable} posting and order of the account, and of its orders at other sites. */
+    /**
+     * Passes to {@code consumer} the instrument of each {@linkplain #isFillable fillable} posting and order of the
+     * account, and of its orders at other sites.
+     */
     public void visitLiveInstruments(int accountId, IntConsumer consumer) {
         handlers.getTargets().visitLiveInstruments(accountId, consumer);
     }

@@ -22,7 +22,10 @@ public final class ShippingView {
         earlyMassCancels = new EarlyMassCancels(state.withdrawals().getScopes(), handlers);
     }
 
-    /** Returns the end of each origin log in the {@link SiteSnapshot} that this site started from, or its start if there was none. */
+    /**
+     * Returns the end of each origin log in the {@link SiteSnapshot} that this site started from, or its start if there
+     * was none.
+     */
     public List<IndexAndHash> getInheritedPositions() {
         return siteSnapshots.getInheritedPositions();
     }

@@ -9,7 +9,10 @@ import dev.mulberry.engine.site.PreOpen;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.site.UnloggedHalts;
 
-/** Logs the events that this site owes its peers: acknowledgements, rollovers, its votes to retire and admit, and delayed halts. */
+/**
+ * Logs the events that this site owes its peers: acknowledgements, rollovers, its votes to retire and admit, and
+ * delayed halts.
+ */
 final class SiteEvents {
     private final ShardState state;
     private final Membership membership;

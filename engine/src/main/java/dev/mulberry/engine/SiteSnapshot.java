@@ -12,16 +12,16 @@ import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
 /**
- * The state of a surviving site's shard, the <em>donor</em>, converted for a replacement site. It stands for the import of every event up to
- * {@code lastIndexes}. See journal/decisions/snapshot-first-recovery.md.
+ * The state of a surviving site's shard, the <em>donor</em>, converted for a replacement site. It stands for the import
+ * of every event up to {@code lastIndexes}. See journal/decisions/snapshot-first-recovery.md.
  *
  * @param lastTimestamp the highest timestamp of those events
  * @param controlVersion the version of the donor's reference data that the shard had applied
  */
 public record SiteSnapshot(DirectBuffer contents, List<Long> lastIndexes, long lastTimestamp, long controlVersion) {
     /**
-     * Converts a snapshot of {@code donorSite} for {@code incarnation} of the site of {@code settings}. The result is empty if that
-     * site must import the history instead. Any thread may call it.
+     * Converts a snapshot of {@code donorSite} for {@code incarnation} of the site of {@code settings}. The result is
+     * empty if that site must import the history instead. Any thread may call it.
      */
     public static Optional<SiteSnapshot> convertSnapshot(
             EngineSettings settings, int incarnation, int donorSite, InputStream input) throws IOException {
@@ -33,7 +33,10 @@ public record SiteSnapshot(DirectBuffer contents, List<Long> lastIndexes, long l
         }
     }
 
-    /** Writes the command for {@code length} bytes from {@code offset}, which is a multiple of 8, and returns its length. */
+    /**
+     * Writes the command for {@code length} bytes from {@code offset}, which is a multiple of 8, and returns its
+     * length.
+     */
     public int writeCommand(MutableDirectBuffer buffer, int offset, int length) {
         return new SiteSnapshotCommandEncoder()
                 .wrapAndApplyHeader(buffer, 0, new MessageHeaderEncoder())

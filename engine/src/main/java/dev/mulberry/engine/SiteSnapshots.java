@@ -32,8 +32,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 /**
  * Converts, stages and adopts a {@link SiteSnapshot}.
  *
- * <p>The parts of the state that follow from the events are <em>shared</em>: they come from the donor, without its locks, queues
- * and orders. A replacement keeps all its other parts, such as its controls, clocks and deferred cancels.
+ * <p>The parts of the state that follow from the events are <em>shared</em>: they come from the donor, without its
+ * locks, queues and orders. A replacement keeps all its other parts, such as its controls, clocks and deferred cancels.
  */
 final class SiteSnapshots {
     /** The shared parts, by their names up to the first dot. */
@@ -62,7 +62,9 @@ final class SiteSnapshots {
     private static final Set<String> LOCAL_PARTS_OF_SHARED_COMPONENTS =
             Set.of("membership.localIncarnation", "originLogs.reportedConfirmedIndex");
 
-    /** Parts that refer to rows of shared parts, or are useless after an adoption. They return to their initial values. */
+    /**
+     * Parts that refer to rows of shared parts, or are useless after an adoption. They return to their initial values.
+     */
     private static final List<String> RESET_PREFIXES = List.of("withdrawals.evictionScan", "siteSnapshots.");
 
     private static final int FIRST_RULES_VERSION = 6;
@@ -129,7 +131,10 @@ final class SiteSnapshots {
                 state.controls().getVersion()));
     }
 
-    /** Applies the command whose body is from {@code offset} to {@code limit}. One that does not continue the staged bytes is ignored. */
+    /**
+     * Applies the command whose body is from {@code offset} to {@code limit}. One that does not continue the staged
+     * bytes is ignored.
+     */
     void stageChunk(DirectBuffer buffer, int offset, int limit) {
         SiteSnapshotCommandDecoder command = new SiteSnapshotCommandDecoder()
                 .wrap(
@@ -178,7 +183,9 @@ final class SiteSnapshots {
         return isAhead ? Optional.of(words.array()) : Optional.empty();
     }
 
-    /** Fills this state, which no entry has changed, with {@code sharedParts} and the other parts of {@code previous}. */
+    /**
+     * Fills this state, which no entry has changed, with {@code sharedParts} and the other parts of {@code previous}.
+     */
     void adoptSnapshot(byte[] sharedParts, SiteSnapshots previous) throws IOException {
         state.store().restoreParts(new ByteArrayInputStream(sharedParts));
         SnapshotLoader.restoreState(state, new ByteArrayInputStream(previous.writeParts(SiteSnapshots::isKept)));

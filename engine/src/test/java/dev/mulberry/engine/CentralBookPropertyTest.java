@@ -7,7 +7,10 @@ import dev.mulberry.engine.policy.ForecastFeature;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Compares uncontended orders with one central book; see {@link CentralBookRun}. {@code -DfirstSeed} and {@code -DseedCount} select the seeds. */
+/**
+ * Compares uncontended orders with one central book; see {@link CentralBookRun}. {@code -DfirstSeed} and
+ * {@code -DseedCount} select the seeds.
+ */
 class CentralBookPropertyTest {
     private static final long FIRST_SEED = Long.getLong("firstSeed", 1);
     private static final long SEED_COUNT = Long.getLong("seedCount", 200);

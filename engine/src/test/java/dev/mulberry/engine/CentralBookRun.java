@@ -26,9 +26,9 @@ import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 
 /**
- * One seed's postings, amends, cancels, bursts and uncontended orders at three sites. An order is <em>uncontended</em> if every earlier
- * request has ended and has reached the order's site. Quota may still be moving. Each such order that does not fill in full at once must
- * get the fills of a {@link SortedBook}.
+ * One seed's postings, amends, cancels, bursts and uncontended orders at three sites. An order is <em>uncontended</em>
+ * if every earlier request has ended and has reached the order's site. Quota may still be moving. Each such order that
+ * does not fill in full at once must get the fills of a {@link SortedBook}.
  */
 final class CentralBookRun {
     private static final int STEP_COUNT = 32;
@@ -52,7 +52,9 @@ final class CentralBookRun {
     private final boolean usesMinimums;
     private final boolean hasBlockedDealer;
 
-    /** Whether some bursts make the book hot. Such a book may refuse an order at once, and that order is not compared. */
+    /**
+     * Whether some bursts make the book hot. Such a book may refuse an order at once, and that order is not compared.
+     */
     private final boolean hasHotBursts;
 
     private final int minPostingCount;

@@ -7,7 +7,9 @@ import dev.mulberry.protocol.TimeInForce;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Site b has applied two mass cancels of one scope without logging a copy, and then imports a posting that they cover. */
+/**
+ * Site b has applied two mass cancels of one scope without logging a copy, and then imports a posting that they cover.
+ */
 class EarlierUnloggedMassCancelTest extends Rules5Fixture {
     private static final long LATEST_CANCEL_ID = 1001;
     private static final long ORDER_ID = 2000;

@@ -15,7 +15,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** An order at site a queues for an offer that site b holds. If its last attempt is too late, its expiry has a true reason. */
+/**
+ * An order at site a queues for an offer that site b holds. If its last attempt is too late, its expiry has a true
+ * reason.
+ */
 class LateExpiryTest extends ThreeSiteFixture {
     private static final long ORDER_ID = 1000;
     private static final long QUANTITY = SearchLimit.SHORT_WALK_ROWS + 8;

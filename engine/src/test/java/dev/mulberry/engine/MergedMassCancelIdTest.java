@@ -8,7 +8,10 @@ import dev.mulberry.engine.event.EventType;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Partitioned site b accepts two mass cancels. Site c applies only the second, and then accepts a posting that only the first covers. */
+/**
+ * Partitioned site b accepts two mass cancels. Site c applies only the second, and then accepts a posting that only the
+ * first covers.
+ */
 class MergedMassCancelIdTest extends Rules5Fixture {
     private static final long COVERING_ID = 100;
     private static final long REPEATED_ID = 101;

@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.engine.settings.EngineSettings;
 import org.junit.jupiter.api.Test;
 
-/** Sites a and b accept the same mass cancels, and b then imports a later posting of a. Each has rows for 256 merged mass cancels. */
+/**
+ * Sites a and b accept the same mass cancels, and b then imports a later posting of a. Each has rows for 256 merged
+ * mass cancels.
+ */
 class MergedMassCancelLimitTest {
     private static final long POSTING_ID = 1;
 

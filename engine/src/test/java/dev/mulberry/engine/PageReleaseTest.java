@@ -16,7 +16,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PageReleaseTest {
     private static final int POSTING_COUNT = 10_000;
 
-    /** A posting has 192 bytes in its row and 128 in its book's tree. Its cancel adds 64 to the tables of recent requests. */
+    /**
+     * A posting has 192 bytes in its row and 128 in its book's tree. Its cancel adds 64 to the tables of recent
+     * requests.
+     */
     private static final long MIN_RELEASED_BYTES_PER_POSTING = 200;
 
     @Test

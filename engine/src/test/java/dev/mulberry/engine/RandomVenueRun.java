@@ -107,7 +107,10 @@ final class RandomVenueRun {
         return this;
     }
 
-    /** Gives accounts 1 and 2 firms, of which the first blocks the second, and account 1 a quote protection that has triggered once. */
+    /**
+     * Gives accounts 1 and 2 firms, of which the first blocks the second, and account 1 a quote protection that has
+     * triggered once.
+     */
     RandomVenueRun withDealerControls() {
         for (TestSite site : venue.getSites()) {
             site.commit(site.commands.writeAccountFirms(0, /* accountCount= */ 0, /* firstAccountId= */ 1, 1, 2));
@@ -119,7 +122,10 @@ final class RandomVenueRun {
         return this;
     }
 
-    /** Selects the default policy, and gives every instrument {@code quantity} as its minimum fill quantity, which may be 0. */
+    /**
+     * Selects the default policy, and gives every instrument {@code quantity} as its minimum fill quantity, which may
+     * be 0.
+     */
     RandomVenueRun withClaims(int quantity) {
         policy = new PolicySettings(PolicyKind.FORECAST, 0, policy.parkPercent(), policy.parkIdleMillis());
         minFillQuantity = quantity;
@@ -337,7 +343,9 @@ final class RandomVenueRun {
         }
     }
 
-    /** Takes the next of three steps: a site's output is lost, one survivor gets the order to retire it, it is replaced. */
+    /**
+     * Takes the next of three steps: a site's output is lost, one survivor gets the order to retire it, it is replaced.
+     */
     private void advanceSiteLoss(int candidate) {
         if (lostSite == NO_SITE) {
             lostSite = candidate;

@@ -34,8 +34,9 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Seeded command logs for three sites under the released rules versions, with faults, damaged commands and equal ids at two
- * sites. Those releases computed the expected digests from this class, so any change to the commands invalidates them.
+ * Seeded command logs for three sites under the released rules versions, with faults, damaged commands and equal ids at
+ * two sites. Those releases computed the expected digests from this class, so any change to the commands invalidates
+ * them.
  */
 final class ReleasedRulesRun {
     static final int STEP_COUNT = 1500;
@@ -149,7 +150,10 @@ final class ReleasedRulesRun {
         Arrays.setAll(sites, site -> new Site(site, 0));
     }
 
-    /** Prints the digests of seeds 1 to {@code arguments[0]} up to rules version {@code arguments[1]}, for the engine on the class path. */
+    /**
+     * Prints the digests of seeds 1 to {@code arguments[0]} up to rules version {@code arguments[1]}, for the engine on
+     * the class path.
+     */
     public static void main(String[] arguments) {
         LongStream.rangeClosed(1, Long.parseLong(arguments[0]))
                 .forEach(seed -> System.out.println(
@@ -486,7 +490,10 @@ final class ReleasedRulesRun {
                 isResend ? pickValue(0, 1, 1) * ageMillis : pickValue(-2, -2, 0));
     }
 
-    /** Repeats a partitioned site's mass cancel without its age, which holds the account's later postings until the heal. */
+    /**
+     * Repeats a partitioned site's mass cancel without its age, which holds the account's later postings until the
+     * heal.
+     */
     private void repeatUnshippedMassCancel(Site site, MassCancel massCancel) {
         nowNanos += 60 * MILLISECOND;
         if (step >= repeatStep && step >= site.healStep) {

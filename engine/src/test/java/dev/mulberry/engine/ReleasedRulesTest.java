@@ -26,7 +26,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ReleasedRulesTest {
     private static final int SNAPSHOT_STEP = 700;
 
-    /** Writes snapshots of rules version {@code arguments[1]} to {@code arguments[0]}, with the engine on the class path. */
+    /**
+     * Writes snapshots of rules version {@code arguments[1]} to {@code arguments[0]}, with the engine on the class
+     * path.
+     */
     public static void main(String[] arguments) throws IOException {
         try (OutputStream output = new GZIPOutputStream(new FileOutputStream(arguments[0]))) {
             for (int seed : getSnapshotSeeds(Integer.parseInt(arguments[1]))) {

@@ -13,7 +13,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Targets that are still in flight when a mass cancel of rules version 3 is applied, as in the replay of an older log. */
+/**
+ * Targets that are still in flight when a mass cancel of rules version 3 is applied, as in the replay of an older log.
+ */
 class Rules3MassCancelTest extends ThreeSiteFixture {
     private static final long MASS_CANCEL_ID = 10;
 

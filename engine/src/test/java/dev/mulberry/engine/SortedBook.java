@@ -6,7 +6,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
-/** The reference model of one central book: offers in a list, sorted by price and then by time. It shares no code with the engine. */
+/**
+ * The reference model of one central book: offers in a list, sorted by price and then by time. It shares no code with
+ * the engine.
+ */
 final class SortedBook {
     record Fill(long postingId, long price, long quantity) {}
 

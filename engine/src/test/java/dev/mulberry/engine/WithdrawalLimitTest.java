@@ -14,7 +14,10 @@ import dev.mulberry.protocol.TimeInForce;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** A mass cancel ends its session's unanswered post at a partitioned site, although many cancels are waiting for that site. */
+/**
+ * A mass cancel ends its session's unanswered post at a partitioned site, although many cancels are waiting for that
+ * site.
+ */
 class WithdrawalLimitTest {
     private static final int MAX_LIVE_ROWS = 256;
     private static final long MASS_CANCEL_ID = 1_000_000;

@@ -13,8 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes one connection's messages to its socket, once per transaction and after its commit. The event loop adds them, and
- * the socket thread writes them.
+ * Writes one connection's messages to its socket, once per transaction and after its commit. The event loop adds them,
+ * and the socket thread writes them.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
 final class ConnectionOutput {

@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** The step queues of one connection, and when each of them waits. They are separate so that nothing delays a cancel. */
+/**
+ * The step queues of one connection, and when each of them waits. They are separate so that nothing delays a cancel.
+ */
 final class ConnectionQueues {
     private final StepQueue inputSteps;
     private final StepQueue reportSteps;

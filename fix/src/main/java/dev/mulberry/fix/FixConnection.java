@@ -39,8 +39,8 @@ import quickfix.field.MsgType;
 import quickfix.field.SenderCompID;
 
 /**
- * One client's socket: its authentication, and the joint lifetime of its {@link SessionLayer} and {@link VenueBridge}. Netty
- * calls it on a socket thread, where it only parses messages and queues work for the gateway's event loop.
+ * One client's socket: its authentication, and the joint lifetime of its {@link SessionLayer} and {@link VenueBridge}.
+ * Netty calls it on a socket thread, where it only parses messages and queues work for the gateway's event loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
 final class FixConnection extends SimpleChannelInboundHandler<String> implements SessionLayer.Listener {

@@ -32,8 +32,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A FIX 4.4 acceptor for one site. One event loop owns every session, and two more threads their sockets, TLS and parsing.
- * For more throughput, run several gateways and divide the accounts among them.
+ * A FIX 4.4 acceptor for one site. One event loop owns every session, and two more threads their sockets, TLS and
+ * parsing. For more throughput, run several gateways and divide the accounts among them.
  *
  * <pre>
  * socket - FixConnection - SessionLayer - ApplicationRouter - OrderEntry - VenueBridge - venue

@@ -43,8 +43,8 @@ final class InstrumentLookups {
     }
 
     /**
-     * Returns a future that fails if the venue did not say whether a symbol exists. A cancel does not depend on a lookup, whose
-     * answer could arrive behind a replay.
+     * Returns a future that fails if the venue did not say whether a symbol exists. A cancel does not depend on a
+     * lookup, whose answer could arrive behind a replay.
      */
     CompletableFuture<?> lookUpInstruments(InboundMessage message) {
         if (message.getViolation() != null) {

@@ -10,7 +10,10 @@ import java.io.IOException;
 import java.net.Socket;
 import java.time.Instant;
 
-/** A trader's connection that only buys single units, cheaply enough not to disturb a measurement. One thread may send while another reads. */
+/**
+ * A trader's connection that only buys single units, cheaply enough not to disturb a measurement. One thread may send
+ * while another reads.
+ */
 final class BenchmarkSession {
     private final Socket socket;
     private final String account;
@@ -31,7 +34,9 @@ final class BenchmarkSession {
         sendMessage("D", time, "11=" + clOrdId + "|54=1|40=2|44=100|38=1|59=3|60=" + time + "|" + symbolField);
     }
 
-    /** Returns the ClOrdID of the next answer, which must be a complete fill at the offered price. Skips confirmations. */
+    /**
+     * Returns the ClOrdID of the next answer, which must be a complete fill at the offered price. Skips confirmations.
+     */
     int receiveFill() throws IOException {
         String message = receiveMessage();
         while (message.contains("|35=AE|")) {

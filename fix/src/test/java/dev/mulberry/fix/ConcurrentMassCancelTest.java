@@ -10,7 +10,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A mass cancel ends a trader's order, whether it runs before, during or after another session's replace of that order. */
+/**
+ * A mass cancel ends a trader's order, whether it runs before, during or after another session's replace of that order.
+ */
 @Timeout(180)
 class ConcurrentMassCancelTest {
     /** The replace follows the Logon and the order. */

@@ -91,8 +91,8 @@ final class FixClient implements FIXConnectionStatusListener, AutoCloseable {
     }
 
     /**
-     * Logs on again and closes the sequence gaps of both sides. Philadelphia discards a ResendRequest that arrives during its
-     * own gap, so it closes that gap first and then the gateway's on another connection.
+     * Logs on again and closes the sequence gaps of both sides. Philadelphia discards a ResendRequest that arrives
+     * during its own gap, so it closes that gap first and then the gateway's on another connection.
      */
     void resumeSession(Callable<Socket> socketFactory, String logonFields) throws Exception {
         do {

@@ -24,8 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Measures gateway processes in front of three sites of one node each: open loop, from each order's intended send time to its
- * fill. It needs Linux and is not part of the test suite; docs/operating/fix-gateway.md has the command.
+ * Measures gateway processes in front of three sites of one node each: open loop, from each order's intended send time
+ * to its fill. It needs Linux and is not part of the test suite; docs/operating/fix-gateway.md has the command.
  */
 class FixGatewayBenchmark {
     private static final int SESSION_COUNT = 8;

@@ -152,7 +152,9 @@ final class FixVenue implements AutoCloseable {
         }
     }
 
-    /** Reprices a posting through a native session at site a. Amends with an id below {@code requestId} are then stale. */
+    /**
+     * Reprices a posting through a native session at site a. Amends with an id below {@code requestId} are then stale.
+     */
     void amendPosting(String account, String symbolField, long postingId, long requestId) throws Exception {
         try (Session session = connectAccount(0, account)) {
             Instrument instrument = findInstrument(session, symbolField);
@@ -232,7 +234,9 @@ final class FixVenue implements AutoCloseable {
         dailyReset = newDailyReset;
     }
 
-    /** Stops a gateway without committing or logging out, and starts it again on its data, connected to {@code site}. */
+    /**
+     * Stops a gateway without committing or logging out, and starts it again on its data, connected to {@code site}.
+     */
     void crashAndRestartGateway(int gateway, int site) throws IOException {
         gateways[gateway].close();
         gateways[gateway] = startGateway(gateway, site);

@@ -10,7 +10,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Runs the {@code mulberry} command for a test's cluster. The property {@code mulberry.launcher} selects another build. */
+/**
+ * Runs the {@code mulberry} command for a test's cluster. The property {@code mulberry.launcher} selects another build.
+ */
 final class Launcher implements AutoCloseable {
     record Gateway(Process process, int port) {}
 

@@ -13,7 +13,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A gateway that starts on an old copy of its directory must neither report a fill as new nor place an order for a second time. */
+/**
+ * A gateway that starts on an old copy of its directory must neither report a fill as new nor place an order for a
+ * second time.
+ */
 @Timeout(180)
 class RestoredDirectoryTest {
     private static final int ORIGINAL_GATEWAY = 3;

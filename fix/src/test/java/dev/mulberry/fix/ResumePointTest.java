@@ -14,7 +14,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The stored position of a session is never behind what its client has been told, whenever its last token was saved. */
+/**
+ * The stored position of a session is never behind what its client has been told, whenever its last token was saved.
+ */
 @Timeout(180)
 class ResumePointTest extends SharedVenueFixture {
     private static final long ALL_SHARDS = 0b11;

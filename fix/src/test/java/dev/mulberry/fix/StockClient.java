@@ -23,8 +23,8 @@ import quickfix.field.Password;
 import quickfix.field.RefSeqNum;
 
 /**
- * An unmodified QuickFIX/J initiator with its own MINA transport, over TLS 1.3. It validates every message against the stock
- * FIX 4.4 dictionary, and one that it rejects fails the test.
+ * An unmodified QuickFIX/J initiator with its own MINA transport, over TLS 1.3. It validates every message against the
+ * stock FIX 4.4 dictionary, and one that it rejects fails the test.
  */
 final class StockClient extends ApplicationAdapter implements AutoCloseable {
     private static final int TIMEOUT_SECONDS = 30;

@@ -25,7 +25,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A desk's day with stock QuickFIX/J clients: a dealer at site a and a trader at site b, on a new instrument in each test. */
+/**
+ * A desk's day with stock QuickFIX/J clients: a dealer at site a and a trader at site b, on a new instrument in each
+ * test.
+ */
 @Timeout(180)
 class StockClientTest {
     private static final String BOTH_SIDES = "267=2|269=0|269=1|";

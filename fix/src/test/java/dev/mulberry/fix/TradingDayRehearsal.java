@@ -24,9 +24,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * A dealer posts over FIX at site a, and traders at b and c buy it out while a node and the dealer's gateway are killed and
- * all nine nodes are restarted in turn. It drives the real {@code mulberry} commands and takes minutes, so it is not part of
- * the test suite; docs/operating/fix-gateway.md has the command.
+ * A dealer posts over FIX at site a, and traders at b and c buy it out while a node and the dealer's gateway are killed
+ * and all nine nodes are restarted in turn. It drives the real {@code mulberry} commands and takes minutes, so it is
+ * not part of the test suite; docs/operating/fix-gateway.md has the command.
  */
 class TradingDayRehearsal {
     private static final long POSTED_QUANTITY = 30_000_000;

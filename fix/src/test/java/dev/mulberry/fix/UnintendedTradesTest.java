@@ -20,7 +20,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Trades that must not happen, at a real venue. The instrument has a tick size of 0.25, a lot size of 10 and a minimum of 100. */
+/**
+ * Trades that must not happen, at a real venue. The instrument has a tick size of 0.25, a lot size of 10 and a minimum
+ * of 100.
+ */
 @Timeout(180)
 class UnintendedTradesTest extends SharedVenueFixture {
 

@@ -16,7 +16,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Each test starts with an offer of 3,000 that a dealer has placed at site a, of which a trader has bought 30 at site b. */
+/**
+ * Each test starts with an offer of 3,000 that a dealer has placed at site a, of which a trader has bought 30 at site
+ * b.
+ */
 @Timeout(180)
 class VenueReportsTest extends SharedVenueFixture {
     private static final String DROP_COPY = "50=DROPCOPY|";

@@ -7,7 +7,10 @@ import dev.mulberry.node.runtime.PeriodicService;
 import dev.mulberry.storage.wal.WriteAheadLog;
 import java.util.concurrent.TimeUnit;
 
-/** Stops a node whose log files were deleted, because its acknowledgements would be false. A restart recovers from the peers. */
+/**
+ * Stops a node whose log files were deleted, because its acknowledgements would be false. A restart recovers from the
+ * peers.
+ */
 final class LogFileMonitor implements PeriodicService {
     private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 

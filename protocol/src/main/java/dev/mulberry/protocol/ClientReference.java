@@ -7,8 +7,9 @@ import java.nio.CharBuffer;
 import java.util.regex.Pattern;
 
 /**
- * The client's own identifiers of an order or a posting, each empty if absent. The venue records them with the request's first
- * event. It neither interprets them nor checks that they are unique, and the counterparty never sees them.
+ * The client's own identifiers of an order or a posting, each empty if absent. The venue records them with the
+ * request's first event. It neither interprets them nor checks that they are unique, and the counterparty never sees
+ * them.
  */
 public record ClientReference(String clientOrderId, String clientAccount, String parties) {
     /** The maximum length of each text in UTF-8. */
@@ -37,12 +38,17 @@ public record ClientReference(String clientOrderId, String clientAccount, String
         return new ClientReference(sanitizeText(clientOrderId), sanitizeText(clientAccount), sanitizeText(parties));
     }
 
-    /** Reads the three texts as the protocol encodes them. The engine does not validate them, so this accepts any bytes. */
+    /**
+     * Reads the three texts as the protocol encodes them. The engine does not validate them, so this accepts any bytes.
+     */
     public static ClientReference decode(ByteBuffer input) {
         return ofUncheckedTexts(readText(input), readText(input), readText(input));
     }
 
-    /** Replaces each control character with {@code ?}, and truncates a text above {@link #MAX_TEXT_BYTES} with an ellipsis. */
+    /**
+     * Replaces each control character with {@code ?}, and truncates a text above {@link #MAX_TEXT_BYTES} with an
+     * ellipsis.
+     */
     public static String sanitizeText(String text) {
         String printable =
                 hasControlCharacter(text) ? CONTROL_CHARACTER.matcher(text).replaceAll("?") : text;

@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.List;
 
 /**
- * The body of an operator request: UTF-8 rows of arguments, with a tab between arguments and a line feed after each row.
- * No argument may contain a control character, so the format needs no escapes.
+ * The body of an operator request: UTF-8 rows of arguments, with a tab between arguments and a line feed after each
+ * row. No argument may contain a control character, so the format needs no escapes.
  */
 public final class CommandBody {
     private CommandBody() {}

@@ -44,8 +44,9 @@ public final class FrameWriter {
     }
 
     /**
-     * Appends a frame with {@code variableLength} bytes after its block, and returns the offset of its body in the array of {@link #getBuffer}. The caller
-     * must write every byte of the body, which may hold those of an earlier frame.
+     * Appends a frame with {@code variableLength} bytes after its block, and returns the offset of its body in the
+     * array of {@link #getBuffer}. The caller must write every byte of the body, which may hold those of an earlier
+     * frame.
      */
     public int reserveFrame(int templateId, int blockLength, int variableLength) {
         int bodyOffset = length + LENGTH_PREFIX_BYTES + MessageHeaderEncoder.ENCODED_LENGTH;

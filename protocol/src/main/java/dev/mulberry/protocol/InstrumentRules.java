@@ -25,7 +25,10 @@ public record InstrumentRules(long tickSize, int lotSize, long minQuantity, int 
     /** Why terms are refused. {@code detail} states the value and the rule. */
     public record Violation(Reason reason, String detail) {}
 
-    /** Does not allocate for valid terms. The {@code price} or {@code quantity} of an amend may be {@link Protocol#UNCHANGED}. */
+    /**
+     * Does not allocate for valid terms. The {@code price} or {@code quantity} of an amend may be
+     * {@link Protocol#UNCHANGED}.
+     */
     public @Nullable Violation findViolation(long price, long quantity) {
         if (tickSize != 0 && price % tickSize != 0) {
             return new Violation(

@@ -8,8 +8,8 @@ import java.security.Signature;
 import java.util.Base64;
 
 /**
- * The certificate authority's statement that a node key is revoked. Any node can pass it on, and none can forge one. See
- * journal/decisions/signed-revocations.md.
+ * The certificate authority's statement that a node key is revoked. Any node can pass it on, and none can forge one.
+ * See journal/decisions/signed-revocations.md.
  *
  * @param keyHash the SHA-256 of the public key, in lower-case hexadecimal
  * @param signature in Base64

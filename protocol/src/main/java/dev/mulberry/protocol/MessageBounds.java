@@ -2,7 +2,9 @@ package dev.mulberry.protocol;
 
 import org.agrona.sbe.MessageDecoderFlyweight;
 
-/** Checks a received message before it is handled, so that an exception from its handler is a bug and never bad input. */
+/**
+ * Checks a received message before it is handled, so that an exception from its handler is a bug and never bad input.
+ */
 public final class MessageBounds {
     private MessageBounds() {}
 

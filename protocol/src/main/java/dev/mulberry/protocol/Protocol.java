@@ -24,7 +24,10 @@ public final class Protocol {
     public static final int MAX_SHARD_COUNT = 64;
     public static final int MAX_SYMBOL_LENGTH = 16;
 
-    /** In place of a client firm, stands for each one that has no permission of its own, and for the accounts without a firm. */
+    /**
+     * In place of a client firm, stands for each one that has no permission of its own, and for the accounts without a
+     * firm.
+     */
     public static final String ALL_FIRMS = "*";
 
     /** The {@code instrumentId} that selects every instrument in a mass cancel or a history query. */

@@ -1,8 +1,8 @@
 package dev.mulberry.protocol;
 
 /**
- * Orders the request ids of one sender. The processes of an account may draw ids from unrelated counters and clocks, so only ids
- * that are close to each other say which request was created first.
+ * Orders the request ids of one sender. The processes of an account may draw ids from unrelated counters and clocks, so
+ * only ids that are close to each other say which request was created first.
  */
 public final class RequestIdOrder {
     private static final long MIN_WINDOW = 1 << 16;
@@ -12,7 +12,9 @@ public final class RequestIdOrder {
 
     private RequestIdOrder() {}
 
-    /** Returns whether {@code requestId} is below {@code laterRequestId}, and close enough to be from the same sequence. */
+    /**
+     * Returns whether {@code requestId} is below {@code laterRequestId}, and close enough to be from the same sequence.
+     */
     public static boolean isEarlier(long requestId, long laterRequestId) {
         return requestId < laterRequestId
                 && laterRequestId - requestId <= Math.max(MIN_WINDOW, laterRequestId >>> WINDOW_SHIFT);

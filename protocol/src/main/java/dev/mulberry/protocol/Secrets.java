@@ -24,7 +24,9 @@ public final class Secrets {
         return PREFIX + Base64.getUrlEncoder().encodeToString(bytes);
     }
 
-    /** Returns {@code secret}, or throws {@link IllegalArgumentException}, without quoting it, if its length is invalid. */
+    /**
+     * Returns {@code secret}, or throws {@link IllegalArgumentException}, without quoting it, if its length is invalid.
+     */
     public static String requireValidSecret(String secret) {
         if (secret.length() < MIN_LENGTH || secret.length() > MAX_LENGTH) {
             throw new IllegalArgumentException("a secret must be " + MIN_LENGTH + " to " + MAX_LENGTH

@@ -175,7 +175,9 @@ public record TradingSchedule(
         return first.time().equals(second.time()) ? List.of(second, last) : List.of(first, second, last);
     }
 
-    /** A time that a clock change skips becomes the moment of the change, and one that it repeats counts the first time. */
+    /**
+     * A time that a clock change skips becomes the moment of the change, and one that it repeats counts the first time.
+     */
     private Instant resolveTime(LocalDate date, LocalTime time) {
         LocalDateTime local = date.atTime(time);
         ZoneOffsetTransition change = timeZone.getRules().getTransition(local);

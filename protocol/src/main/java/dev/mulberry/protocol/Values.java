@@ -3,7 +3,9 @@ package dev.mulberry.protocol;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 
-/** The value of a quantity at a price, in units of the currency: their product, divided by 100 for a price in percent. */
+/**
+ * The value of a quantity at a price, in units of the currency: their product, divided by 100 for a price in percent.
+ */
 public final class Values {
     /** The highest limit on a value. Sums of many limits still fit a long. */
     public static final long MAX_LIMIT = 1_000_000_000_000_000L;
@@ -21,8 +23,8 @@ public final class Values {
     }
 
     /**
-     * Returns the value of a non-negative {@code price} and {@code quantity}, rounded up, or {@link Long#MAX_VALUE} if it is higher.
-     * It allocates only if the price times the quantity exceeds 92 billion.
+     * Returns the value of a non-negative {@code price} and {@code quantity}, rounded up, or {@link Long#MAX_VALUE} if
+     * it is higher. It allocates only if the price times the quantity exceeds 92 billion.
      */
     public static long computeValue(long price, long quantity, PriceType priceType) {
         long product = price * quantity;
@@ -37,7 +39,10 @@ public final class Values {
                 : -Math.floorDiv(-product, Prices.SCALE);
     }
 
-    /** Returns the fractions that {@link #computeValue} adds by rounding up. Its result must be below {@link Long#MAX_VALUE}. */
+    /**
+     * Returns the fractions that {@link #computeValue} adds by rounding up. Its result must be below
+     * {@link Long#MAX_VALUE}.
+     */
     public static long computeRoundingFractions(long price, long quantity, PriceType priceType) {
         // Both terms may overflow, but their difference is below FRACTIONS_PER_UNIT, and so exact modulo 2^64.
         return computeValue(price, quantity, priceType) * FRACTIONS_PER_UNIT

@@ -2,7 +2,9 @@ package dev.mulberry.raft;
 
 import dev.mulberry.raft.RaftStatus.RoleName;
 
-/** A voter that stands in a new term. It requests votes while its own vote syncs, and wins only once that is durable. */
+/**
+ * A voter that stands in a new term. It requests votes while its own vote syncs, and wins only once that is durable.
+ */
 final class Candidate extends Campaign {
     private long timeoutNanos;
     private long deadlineNanos = RaftGroup.NO_DEADLINE;

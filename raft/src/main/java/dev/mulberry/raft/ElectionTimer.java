@@ -38,7 +38,10 @@ final class ElectionTimer {
         return state.nowNanos < contactExpiryNanos;
     }
 
-    /** A poll long after the deadline means that this loop was paused, and perhaps the leader's too. That is excused once. */
+    /**
+     * A poll long after the deadline means that this loop was paused, and perhaps the leader's too. That is excused
+     * once.
+     */
     boolean checkLeaderSilent() {
         if (!pauseExcused && state.nowNanos - settings.heartbeatIntervalNanos() / 2 > silenceDeadlineNanos) {
             silenceDeadlineNanos = state.nowNanos + settings.heartbeatIntervalNanos();

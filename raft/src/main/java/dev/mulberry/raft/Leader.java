@@ -54,7 +54,9 @@ final class Leader implements Role {
         earliestHandoverNanos = state.nowNanos;
     }
 
-    /** Makes the replica leader. Its first entry repeats the configuration, and commits the entries of earlier terms. */
+    /**
+     * Makes the replica leader. Its first entry repeats the configuration, and commits the entries of earlier terms.
+     */
     static void startTerm(ReplicaState state) {
         state.changeRole(new Leader(state)).appendConfiguration(state.log.getConfiguration());
     }
@@ -174,8 +176,9 @@ final class Leader implements Role {
     }
 
     /**
-     * Returns whether a learner may be promoted now. If one of three voters is down, the other two first register with each
-     * other, because no voter of four could otherwise restart. A follower that still hears that voter never registers.
+     * Returns whether a learner may be promoted now. If one of three voters is down, the other two first register with
+     * each other, because no voter of four could otherwise restart. A follower that still hears that voter never
+     * registers.
      */
     boolean preparePromotion() {
         if (log.getConfiguration().voters().size() != WitnessRegistration.VOTER_COUNT

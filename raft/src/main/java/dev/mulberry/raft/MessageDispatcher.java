@@ -190,7 +190,10 @@ final class MessageDispatcher {
         return true;
     }
 
-    /** Both tokens change with each recovery request, so a registration that a restart or revocation has overtaken is void. */
+    /**
+     * Both tokens change with each recovery request, so a registration that a restart or revocation has overtaken is
+     * void.
+     */
     private boolean onRegistration(int senderId, RegistrationDecoder registration) {
         DirectBuffer payload = frame.getPayload();
         SnapshotMetadata prefix = SnapshotMetadata.decodeOrNull(payload, 0, payload.capacity());

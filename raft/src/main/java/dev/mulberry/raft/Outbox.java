@@ -179,7 +179,9 @@ final class Outbox {
         sendMessage(witnessId, registration.limit());
     }
 
-    /** Tells {@code nodeId} that it is no longer a member, if the committed and the newest configuration agree on it. */
+    /**
+     * Tells {@code nodeId} that it is no longer a member, if the committed and the newest configuration agree on it.
+     */
     void sendRemovalIfRemoved(int nodeId) {
         SnapshotMetadata committedPrefix = state.log.describePrefix(state.log.getCommitIndex());
         if (committedPrefix.index() > 0

@@ -7,7 +7,10 @@ final class PeerLiveness {
     /** The silence, in election timeouts, after which a peer that reset its connection counts as down. */
     private static final int RESET_TIMEOUT_COUNT = 2;
 
-    /** The same for any other peer: 30 s. One that is only paused or partitioned can return without needing this replica. */
+    /**
+     * The same for any other peer: 30 s. One that is only paused or partitioned can return without needing this
+     * replica.
+     */
     private static final int SILENCE_TIMEOUT_COUNT = 110;
 
     /** The time, in election timeouts, within which a leader registers after a reset that its follower saw too. */

@@ -10,8 +10,8 @@ import java.util.Arrays;
 import org.agrona.DirectBuffer;
 
 /**
- * Writes the hard state (term, vote, removal and loss of the log) and the log's entries to the write-ahead log, tracks what is durable,
- * and replays the records at start. Every change that can shorten the log goes through this class.
+ * Writes the hard state (term, vote, removal and loss of the log) and the log's entries to the write-ahead log, tracks
+ * what is durable, and replays the records at start. Every change that can shorten the log goes through this class.
  *
  * <p>Invariant: {@code baseIndex <= durableIndex <= writtenIndex <= lastIndex}. The hard state is written before any
  * entry of its term, so a durable entry implies a durable term.

@@ -2,7 +2,9 @@ package dev.mulberry.raft;
 
 import dev.mulberry.raft.RaftStatus.RoleName;
 
-/** A voter that asks whether it could win, without raising its term. One that is partitioned therefore disrupts nobody. */
+/**
+ * A voter that asks whether it could win, without raising its term. One that is partitioned therefore disrupts nobody.
+ */
 final class PreCandidate extends Campaign {
     private static final long NOT_POSTPONED = Long.MIN_VALUE;
 

@@ -9,8 +9,8 @@ import dev.mulberry.raft.codec.MessageHeaderEncoder;
 import org.agrona.ExpandableArrayBuffer;
 
 /**
- * The flyweights and the output buffer that all groups of one thread share, so that they stay in the processor's cache. They
- * hold nothing between calls of a {@link RaftGroup}. See journal/measurements/shard-loop-cpu.md.
+ * The flyweights and the output buffer that all groups of one thread share, so that they stay in the processor's cache.
+ * They hold nothing between calls of a {@link RaftGroup}. See journal/measurements/shard-loop-cpu.md.
  */
 public final class RaftCodecs {
     final ExpandableArrayBuffer output = new ExpandableArrayBuffer();

@@ -27,7 +27,8 @@ public final class RaftGroup {
 
     /**
      * Creates a replica whose state machine holds {@code snapshot}, which is {@link SnapshotMetadata#EMPTY} if there is
-     * none. {@code random} must not repeat the sequence of an earlier start. The groups of one thread may share {@code codecs}.
+     * none. {@code random} must not repeat the sequence of an earlier start. The groups of one thread may share
+     * {@code codecs}.
      */
     public RaftGroup(
             int nodeId,
@@ -45,7 +46,9 @@ public final class RaftGroup {
         return PersistentState.createBootstrapRecord(Configuration.ofVoters(voters));
     }
 
-    /** Returns a record that has the effect of {@link #markLogDamaged} at every start, until the replica has recovered. */
+    /**
+     * Returns a record that has the effect of {@link #markLogDamaged} at every start, until the replica has recovered.
+     */
     public static byte[] createLossRecord() {
         return PersistentState.createLossRecord();
     }
@@ -93,13 +96,18 @@ public final class RaftGroup {
         state.getRole().onPeerDisconnected(nodeId);
     }
 
-    /** Does a bounded amount of work and returns the time of the next poll, which is {@code nowNanos} if more is ready. */
+    /**
+     * Does a bounded amount of work and returns the time of the next poll, which is {@code nowNanos} if more is ready.
+     */
     public long poll(long nowNanos) {
         state.nowNanos = nowNanos;
         return shutDown ? NO_DEADLINE : state.poll();
     }
 
-    /** Tells one other voter where this replica stopped, so that it can restart while the third is down. It then does nothing more. */
+    /**
+     * Tells one other voter where this replica stopped, so that it can restart while the third is down. It then does
+     * nothing more.
+     */
     public void shutDown() {
         if (!shutDown) {
             shutDown = true;
@@ -149,22 +157,27 @@ public final class RaftGroup {
     }
 
     /**
-     * Sets whether this replica can lead, but worse than others, as without links to other sites. It then avoids leading too, except
-     * that it accepts a handover from a leader that {@linkplain #setPreferNotToLead prefers not to lead}.
+     * Sets whether this replica can lead, but worse than others, as without links to other sites. It then avoids
+     * leading too, except that it accepts a handover from a leader that {@linkplain #setPreferNotToLead prefers not to
+     * lead}.
      */
     public void setDegraded(boolean degraded) {
         state.degraded = degraded;
     }
 
     /**
-     * Sets this replica's disk space. If that is short, it avoids leading too, except that it accepts a handover from a leader that
-     * {@linkplain #setPreferNotToLead prefers not to lead} and is short itself, or needs a follower that is.
+     * Sets this replica's disk space. If that is short, it avoids leading too, except that it accepts a handover from a
+     * leader that {@linkplain #setPreferNotToLead prefers not to lead} and is short itself, or needs a follower that
+     * is.
      */
     public void setDiskSpace(DiskSpace diskSpace) {
         state.diskSpace = diskSpace;
     }
 
-    /** Returns the most space that a leader's majority can have on each of its followers. Without the lead it is sufficient. */
+    /**
+     * Returns the most space that a leader's majority can have on each of its followers. Without the lead it is
+     * sufficient.
+     */
     public DiskSpace getFollowerDiskSpace() {
         if (!(state.getRole() instanceof Leader leader) || !leader.needsFollowerWithAtMost(DiskSpace.LOW)) {
             return DiskSpace.SUFFICIENT;
@@ -183,7 +196,9 @@ public final class RaftGroup {
         return getAppliedIndex() < getCommitIndex();
     }
 
-    /** Starts a handover. Returns false unless this is the serving leader and the target a voter that is fit to lead. */
+    /**
+     * Starts a handover. Returns false unless this is the serving leader and the target a voter that is fit to lead.
+     */
     public boolean transferLeadership(int targetId) {
         return state.getRole() instanceof Leader leader && leader.transferLeadership(targetId);
     }
@@ -205,8 +220,8 @@ public final class RaftGroup {
     }
 
     /**
-     * Removes a member other than the leader, or returns false if no up-to-date majority would remain. One of three voters must
-     * be replaced first, because the other two could remove a witness without its knowledge.
+     * Removes a member other than the leader, or returns false if no up-to-date majority would remain. One of three
+     * voters must be replaced first, because the other two could remove a witness without its knowledge.
      */
     public boolean removeMember(int nodeId) {
         Configuration configuration = getConfiguration();
@@ -302,7 +317,9 @@ public final class RaftGroup {
         return state.log.getRetainedBytes();
     }
 
-    /** Discards all but about {@code maxBytes} of the applied entries. A follower that needs them fetches a snapshot. */
+    /**
+     * Discards all but about {@code maxBytes} of the applied entries. A follower that needs them fetches a snapshot.
+     */
     public void trimRetainedEntries(int maxBytes) {
         state.log.discardThrough(Math.min(state.log.findBaseRetaining(maxBytes), state.persistent.getDurableIndex()));
     }

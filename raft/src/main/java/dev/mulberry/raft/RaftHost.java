@@ -12,8 +12,8 @@ public interface RaftHost {
     void send(int nodeId, DirectBuffer message, int offset, int length);
 
     /**
-     * Returns whether the write-ahead log takes more new entries. If not, the group asks again in a later poll. Votes and
-     * checkpoints are written regardless, because freeing the log can depend on them.
+     * Returns whether the write-ahead log takes more new entries. If not, the group asks again in a later poll. Votes
+     * and checkpoints are written regardless, because freeing the log can depend on them.
      */
     boolean hasCapacityForEntries();
 
@@ -30,16 +30,25 @@ public interface RaftHost {
      */
     boolean isDiskVerified();
 
-    /** Like {@link #isDiskVerified}, for a log that began with a bootstrap and has had no call of {@link #setDiskVerified}. */
+    /**
+     * Like {@link #isDiskVerified}, for a log that began with a bootstrap and has had no call of
+     * {@link #setDiskVerified}.
+     */
     boolean isDiskBootstrapped();
 
-    /** Reports that this replica has recovered, was attested or has founded its group (true), or that it has dropped its log (false). */
+    /**
+     * Reports that this replica has recovered, was attested or has founded its group (true), or that it has dropped its
+     * log (false).
+     */
     void setDiskVerified(boolean isVerified);
 
     /** Returns every node that could hold a replica of the group. */
     List<Integer> getNodeIds();
 
-    /** Shows a committed command shortly before {@link #apply}, in the same order. Returns whether to show the next one now too. */
+    /**
+     * Shows a committed command shortly before {@link #apply}, in the same order. Returns whether to show the next one
+     * now too.
+     */
     default boolean announceCommand(DirectBuffer command, int offset, int length) {
         return false;
     }

@@ -129,7 +129,9 @@ final class RaftLog {
                 previousIndex + 1, findLastAtMost(END_POSITION, getEndPosition(previousIndex) + maxBytes, maxIndex));
     }
 
-    /** Returns the last index up to {@code maxIndex} that is before the base or whose term is at most {@code maxTerm}. */
+    /**
+     * Returns the last index up to {@code maxIndex} that is before the base or whose term is at most {@code maxTerm}.
+     */
     long findPossibleMatch(long maxIndex, long maxTerm) {
         return maxIndex < baseIndex ? maxIndex : findLastAtMost(TERM, maxTerm, Math.min(maxIndex, lastIndex));
     }
@@ -208,7 +210,10 @@ final class RaftLog {
         commitIndex = Math.max(commitIndex, index);
     }
 
-    /** Passes one batch of committed commands, through {@code maxIndex} at most, to {@code host}, which may append to this log meanwhile. */
+    /**
+     * Passes one batch of committed commands, through {@code maxIndex} at most, to {@code host}, which may append to
+     * this log meanwhile.
+     */
     void applyBatch(RaftHost host, int maxBytes, long maxIndex) {
         long lastAllowedIndex = Math.min(maxIndex, commitIndex);
         if (appliedIndex >= lastAllowedIndex) {
@@ -315,7 +320,10 @@ final class RaftLog {
         }
     }
 
-    /** Searches one ascending {@code word} of the slots up to {@code maxIndex}. Returns {@code baseIndex - 1} if all exceed {@code limit}. */
+    /**
+     * Searches one ascending {@code word} of the slots up to {@code maxIndex}. Returns {@code baseIndex - 1} if all
+     * exceed {@code limit}.
+     */
     private long findLastAtMost(int word, long limit, long maxIndex) {
         if (readSlot(maxIndex, word) <= limit) {
             return maxIndex;

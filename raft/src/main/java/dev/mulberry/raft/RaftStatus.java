@@ -40,7 +40,10 @@ public record RaftStatus(
         NONE,
         /** It is not a member, or its disk is empty. It does nothing until a member contacts it. */
         CONTACT,
-        /** Too few voters have answered its restart, or its witness is silent. Start the awaited nodes, or attest this disk. */
+        /**
+         * Too few voters have answered its restart, or its witness is silent. Start the awaited nodes, or attest this
+         * disk.
+         */
         RECOVERY_ANSWERS,
         /** A majority of the voters lost their logs. Only an attestation, which accepts the loss, ends the wait. */
         ATTESTATION,

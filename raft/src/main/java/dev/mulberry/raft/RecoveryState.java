@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * How far this incarnation trusts its own log. The <em>floor</em>, which a {@link RecoverySurvey} finds, is a position
  * that covers every committed entry that an earlier incarnation acknowledged. The replica has <em>recovered</em> once
- * its durable log reaches the floor. Every start begins without a floor. Only the loss of the log is
- * persisted, until the replica has recovered, because a log that is partly restored looks intact.
+ * its durable log reaches the floor. Every start begins without a floor. Only the loss of the log is persisted, until
+ * the replica has recovered, because a log that is partly restored looks intact.
  */
 final class RecoveryState {
     private final RaftHost host;
@@ -38,7 +38,9 @@ final class RecoveryState {
         floor = position;
     }
 
-    /** Keeps the persisted loss current. Call it before each write, so that the loss is durable before any new entry. */
+    /**
+     * Keeps the persisted loss current. Call it before each write, so that the loss is durable before any new entry.
+     */
     void updatePersistedLoss() {
         if (!recovered && floor != null) {
             persistent.setLogLost(logLost && !isFloorDurable());

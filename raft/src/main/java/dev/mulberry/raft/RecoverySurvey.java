@@ -22,8 +22,9 @@ import java.util.Set;
  *       previous round, which proves an instant at which all of those incarnations existed.
  * </ul>
  *
- * <p>A bootstrapped disk counts as verified only while no voter's log shows a leader, because it may otherwise have replaced
- * a lost disk. The round after that finding confirms every bootstrap, and so precedes the group's first leader.
+ * <p>A bootstrapped disk counts as verified only while no voter's log shows a leader, because it may otherwise have
+ * replaced a lost disk. The round after that finding confirms every bootstrap, and so precedes the group's first
+ * leader.
  *
  * <p>Failing both, the answer of this replica's witness suffices among three or four voters, and so do those of two
  * voters of four that are each other's witness. See {@link WitnessRegistration}.
@@ -33,7 +34,8 @@ import java.util.Set;
  *
  * <p>The replica then treats the highest term as voted in, and the most up-to-date position as its floor.
  *
- * <p>A round never times out: an answer is valid however late it is, and a site that restarts as a whole is at its slowest.
+ * <p>A round never times out: an answer is valid however late it is, and a site that restarts as a whole is at its
+ * slowest.
  */
 final class RecoverySurvey {
     /** Voters that have answered are asked again now and then, because they may have recovered since. */
@@ -141,8 +143,8 @@ final class RecoverySurvey {
     }
 
     /**
-     * An uncommitted removal of this replica can be lost with the disk that reported it. The other voters then need this
-     * replica again, so the survey discards all answers, which is as safe as losing them in the network.
+     * An uncommitted removal of this replica can be lost with the disk that reported it. The other voters then need
+     * this replica again, so the survey discards all answers, which is as safe as losing them in the network.
      */
     private void restartIfRemovalIsLost() {
         SnapshotMetadata ownPrefix = state.persistent.describeDurablePrefix();
@@ -244,7 +246,10 @@ final class RecoverySurvey {
         return previous != null && current != null && previous.incarnation() == current.incarnation();
     }
 
-    /** Keeps waiting if neither this disk nor an answering voter has the witnessed position, because only the third can supply it. */
+    /**
+     * Keeps waiting if neither this disk nor an answering voter has the witnessed position, because only the third can
+     * supply it.
+     */
     private boolean tryCompleteFromWitness() {
         if (state.nowNanos < witnessDeadlineNanos
                 || !isVoter()
@@ -265,7 +270,9 @@ final class RecoverySurvey {
         return false;
     }
 
-    /** Every quorum of four contains one of such a pair. No other voter can lead, and neither of them removes the other. */
+    /**
+     * Every quorum of four contains one of such a pair. No other voter can lead, and neither of them removes the other.
+     */
     private boolean hasMutualWitness(int nodeId) {
         RecoveryAnswer answer = answers.get(nodeId);
         if (answer == null || !getOtherVoters().contains(answer.witnessId())) {

@@ -121,7 +121,10 @@ final class ReplicaState {
                         || log.countUnappliedBytes(log.getCommitIndex()) <= settings.maxInFlightBytes());
     }
 
-    /** Returns the election timeout, doubled for each term that has just failed to commit, so that slow machines elect too. */
+    /**
+     * Returns the election timeout, doubled for each term that has just failed to commit, so that slow machines elect
+     * too.
+     */
     long getElectionTimeoutNanos() {
         long failedTermCount = persistent.getTerm() - log.getTerm(log.getCommitIndex()) - 1;
         return settings.electionTimeoutNanos() << Math.clamp(failedTermCount, 0, MAX_TIMEOUT_DOUBLING_COUNT);

@@ -52,6 +52,8 @@ sealed interface Role permits Recovering, Follower, Campaign, Leader {
     /** Reports that this replica granted a pre-vote, so that it can give that election time to finish. */
     default void onPreVoteGranted(int candidateId, EntryId candidatePosition) {}
 
-    /** Discards the responses that were counted under the previous nonce of the {@link RestartFence}, and asks again. */
+    /**
+     * Discards the responses that were counted under the previous nonce of the {@link RestartFence}, and asks again.
+     */
     default void onNonceRenewed() {}
 }

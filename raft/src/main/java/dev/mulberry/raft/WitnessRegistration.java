@@ -6,14 +6,15 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * A replica's promise to one other voter of a group of three, its <em>witness</em>, to join no quorum without it. The witness
- * then knows of every vote and commit in which this replica had a part, so the next incarnation can recover from the witness
- * alone, on any disk. See {@link WitnessRegistry}, models/witness.pml and journal/decisions/restart-rule.md.
+ * A replica's promise to one other voter of a group of three, its <em>witness</em>, to join no quorum without it. The
+ * witness then knows of every vote and commit in which this replica had a part, so the next incarnation can recover
+ * from the witness alone, on any disk. See {@link WitnessRegistry}, models/witness.pml and
+ * journal/decisions/restart-rule.md.
  *
- * <p>A leader and its follower register with each other while the third voter is down, and any replica registers when it shuts
- * down. There is one witness at a time, because a second would not learn of a recovery from the first. The promise holds
- * until the witness has confirmed its revocation or has shut down. It continues while a fourth voter replaces the one that is
- * down, but never begins then.
+ * <p>A leader and its follower register with each other while the third voter is down, and any replica registers when
+ * it shuts down. There is one witness at a time, because a second would not learn of a recovery from the first. The
+ * promise holds until the witness has confirmed its revocation or has shut down. It continues while a fourth voter
+ * replaces the one that is down, but never begins then.
  */
 final class WitnessRegistration {
     static final int VOTER_COUNT = 3;
@@ -127,7 +128,10 @@ final class WitnessRegistration {
         }
     }
 
-    /** Registers, if need be with the voter that was heard last. The replica must neither send nor count anything afterwards. */
+    /**
+     * Registers, if need be with the voter that was heard last. The replica must neither send nor count anything
+     * afterwards.
+     */
     void onShutdown() {
         if (canRegister()) {
             registerWith(state.log.getConfiguration().getOtherVoters(state.nodeId).stream()
@@ -141,7 +145,9 @@ final class WitnessRegistration {
         state.log.getConfiguration().getOtherVoters(state.nodeId).forEach(state.outbox::sendShutdown);
     }
 
-    /** Repeats the registration or its revocation, because either can be lost and a witness that restarts forgets it. */
+    /**
+     * Repeats the registration or its revocation, because either can be lost and a witness that restarts forgets it.
+     */
     long poll() {
         if (witnessId == NO_NODE) {
             return RaftGroup.NO_DEADLINE;

@@ -7,8 +7,9 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link WitnessRegistration}s that other replicas have made here. With one, this replica's answer alone covers all that
- * its sender ever acknowledged or voted for, so the sender's next incarnation needs no other. They are kept in memory only.
+ * The {@link WitnessRegistration}s that other replicas have made here. With one, this replica's answer alone covers all
+ * that its sender ever acknowledged or voted for, so the sender's next incarnation needs no other. They are kept in
+ * memory only.
  *
  * <p>A registration serves only the first later incarnation that asks, because that one may join any quorum.
  */
@@ -50,8 +51,8 @@ final class WitnessRegistry {
     }
 
     /**
-     * Handles a recovery request from {@code incarnation} of {@code nodeId}, and returns its bound if this replica is its
-     * witness. A request from the registered incarnation itself revokes the registration.
+     * Handles a recovery request from {@code incarnation} of {@code nodeId}, and returns its bound if this replica is
+     * its witness. A request from the registered incarnation itself revokes the registration.
      */
     @Nullable
     Bound claimRegistration(int nodeId, long incarnation) {
@@ -74,8 +75,8 @@ final class WitnessRegistry {
     }
 
     /**
-     * Returns a bound for the voter {@code nodeId} if the third voter has shut down with this replica as its witness, and has
-     * not asked since. Every quorum contained one of those two, and the third holds no registration any more.
+     * Returns a bound for the voter {@code nodeId} if the third voter has shut down with this replica as its witness,
+     * and has not asked since. Every quorum contained one of those two, and the third holds no registration any more.
      */
     @Nullable
     Bound findBoundFromShutdown(int nodeId) {
@@ -94,8 +95,8 @@ final class WitnessRegistry {
     }
 
     /**
-     * Drops each registration whose sender could recover without reaching this replica. It must run before a new configuration
-     * or leader is acknowledged.
+     * Drops each registration whose sender could recover without reaching this replica. It must run before a new
+     * configuration or leader is acknowledged.
      */
     void removeObsoleteRegistrations() {
         if (registrationsByNodeId.isEmpty()) {

@@ -9,7 +9,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
-/** Both survivors of a group of three must know that the third voter is down, whichever leads. Node 1 is the first leader. */
+/**
+ * Both survivors of a group of three must know that the third voter is down, whichever leads. Node 1 is the first
+ * leader.
+ */
 class DownVoterTest {
     private static final long REGISTRATION_MILLIS = 800;
 

@@ -14,8 +14,8 @@ import java.util.SplittableRandom;
 import java.util.function.Predicate;
 
 /**
- * One seeded run: a phase of load with random faults, then a heal after which every member must converge. The seed
- * also picks the group size, the buffer sizes, the speeds and which kinds of fault occur at all.
+ * One seeded run: a phase of load with random faults, then a heal after which every member must converge. The seed also
+ * picks the group size, the buffer sizes, the speeds and which kinds of fault occur at all.
  *
  * <p>The only limit on faults is the one that the restart rule assumes: at most a minority of the disks is rolled back
  * and not yet recovered.
@@ -62,7 +62,10 @@ final class FaultSchedule {
     private final Map<Integer, List<TestDisk>> backupsByNodeId = new HashMap<>();
     private final Set<TestNode> rolledBackNodes = new HashSet<>();
 
-    /** @param witnessed whether to keep one of three voters down for long, so that the other two register with each other */
+    /**
+     * @param witnessed whether to keep one of three voters down for long, so that the other two register with each
+     *     other
+     */
     FaultSchedule(long seed, boolean witnessed) {
         this.witnessed = witnessed;
         random = new SplittableRandom(seed);

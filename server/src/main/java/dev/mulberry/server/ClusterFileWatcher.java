@@ -25,7 +25,9 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Follows the cluster's nodes, their addresses, revoked keys and the operator's secret, which change without a restart. */
+/**
+ * Follows the cluster's nodes, their addresses, revoked keys and the operator's secret, which change without a restart.
+ */
 final class ClusterFileWatcher implements PeerDirectory {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClusterFileWatcher.class);
     private static final Pattern SHA_256 = Pattern.compile("[0-9a-f]{64}");
@@ -107,7 +109,10 @@ final class ClusterFileWatcher implements PeerDirectory {
         }
     }
 
-    /** Reads the file if it was modified or became readable, and returns whether the nodes or their zones changed. Ignores an invalid file. */
+    /**
+     * Reads the file if it was modified or became readable, and returns whether the nodes or their zones changed.
+     * Ignores an invalid file.
+     */
     boolean reloadFile() {
         long previousTimeMillis = modificationTimeMillis;
         modificationTimeMillis =
@@ -138,7 +143,9 @@ final class ClusterFileWatcher implements PeerDirectory {
         return changed;
     }
 
-    /** Returns the hash of the operator's secret, or nothing while its file is unmodified, missing or partly written. */
+    /**
+     * Returns the hash of the operator's secret, or nothing while its file is unmodified, missing or partly written.
+     */
     Optional<SecretHash> reloadOperatorHash() {
         long timeMillis = cluster.getOperatorHashFile().toFile().lastModified();
         if (timeMillis == hashModificationTimeMillis) {

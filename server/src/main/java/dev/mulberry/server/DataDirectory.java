@@ -30,7 +30,9 @@ final class DataDirectory implements Closeable {
     /** Raise it whenever an earlier release would misread a file, or ignore one that it must not. */
     private static final String VERSION_PREFIX = "version=3 ";
 
-    /** Releases 0.1.0 to 0.5.0 wrote version 1, and 0.6.0 version 2. Each refuses a later one before it opens any data. */
+    /**
+     * Releases 0.1.0 to 0.5.0 wrote version 1, and 0.6.0 version 2. Each refuses a later one before it opens any data.
+     */
     private static final List<String> ACCEPTED_VERSION_PREFIXES = List.of("version=1 ", "version=2 ", VERSION_PREFIX);
 
     private final FileChannel lockChannel;

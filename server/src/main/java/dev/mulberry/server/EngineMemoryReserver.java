@@ -6,7 +6,9 @@ import dev.mulberry.server.os.HugePages;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Touches the engines' native memory before a loop needs it, because a first touch can take 10 ms on a virtual machine. */
+/**
+ * Touches the engines' native memory before a loop needs it, because a first touch can take 10 ms on a virtual machine.
+ */
 final class EngineMemoryReserver {
     private static final Logger LOGGER = LoggerFactory.getLogger(EngineMemoryReserver.class);
 

@@ -11,8 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Tries a node's JVM options in a child process. A JVM that refuses an option exits with 1, which a service manager cannot
- * distinguish from a crash.
+ * Tries a node's JVM options in a child process. A JVM that refuses an option exits with 1, which a service manager
+ * cannot distinguish from a crash.
  */
 public final class JvmOptionCheck {
     private static final List<String> OPTION_VARIABLES =
@@ -23,7 +23,10 @@ public final class JvmOptionCheck {
 
     private JvmOptionCheck() {}
 
-    /** Throws a {@link ConfigurationException} if the JVM refuses the options. With only built-in options, it starts no process. */
+    /**
+     * Throws a {@link ConfigurationException} if the JVM refuses the options. With only built-in options, it starts no
+     * process.
+     */
     public static void verifyOptions(NodeResources resources) throws IOException, InterruptedException {
         if (resources.extraJvmOptions().isEmpty()
                 && OPTION_VARIABLES.stream().noneMatch(System.getenv()::containsKey)) {

@@ -16,9 +16,11 @@ final class ReplicaCountFile {
     private ReplicaCountFile() {}
 
     /**
-     * Throws {@link ConfigurationException} unless the data directory was created with the replica count of {@code cluster}.
+     * Throws {@link ConfigurationException} unless the data directory was created with the replica count of
+     * {@code cluster}.
      *
-     * @param maxVoterCount the size of the directory's largest shard, or 0 if it has none. It stands in for a missing record
+     * @param maxVoterCount the size of the directory's largest shard, or 0 if it has none. It stands in for a missing
+     *     record
      */
     static void verifyReplicaCount(FileSystem fileSystem, ClusterConfiguration cluster, int maxVoterCount)
             throws IOException {

@@ -109,8 +109,8 @@ public final class ServerProcess {
     }
 
     /**
-     * Makes an exception on any thread end the process, so that a node never runs with a thread missing. For the same reason, no thread
-     * may block on the log's output.
+     * Makes an exception on any thread end the process, so that a node never runs with a thread missing. For the same
+     * reason, no thread may block on the log's output.
      */
     public static void exitOnUncaughtException() {
         ProcessLog.startAsyncOutput();
@@ -118,8 +118,9 @@ public final class ServerProcess {
     }
 
     /**
-     * Prepares the empty data directory of a node of a new cluster, whose {@code incarnation} is 0, or of a replacement site.
-     * Nodes are bootstrapped independently, so the site's first node generates the identity and the others adopt it.
+     * Prepares the empty data directory of a node of a new cluster, whose {@code incarnation} is 0, or of a replacement
+     * site. Nodes are bootstrapped independently, so the site's first node generates the identity and the others adopt
+     * it.
      */
     public void bootstrapNode(int incarnation) throws IOException {
         int nodeId = configuration.nodeId();
@@ -281,7 +282,9 @@ public final class ServerProcess {
         server.getNode().getContext().getHealth().setWarmingUp(false);
     }
 
-    /** A node without configured CPUs divides the machine's among its threads, unless it is known to share the machine. */
+    /**
+     * A node without configured CPUs divides the machine's among its threads, unless it is known to share the machine.
+     */
     private CpuAssignment chooseCpus() {
         if (!configuration.cpus().isEmpty()) {
             return configuration.cpus();

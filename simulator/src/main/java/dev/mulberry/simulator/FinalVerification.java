@@ -27,7 +27,10 @@ import java.util.concurrent.CompletionException;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
-/** What a healed cluster must do: converge, sell out, cancel everything with no state left over, and trade at every site. */
+/**
+ * What a healed cluster must do: converge, sell out, cancel everything with no state left over, and trade at every
+ * site.
+ */
 final class FinalVerification {
 
     private static final long PROBE_PRICE = 1;
@@ -93,7 +96,9 @@ final class FinalVerification {
         return order.withTimeInForce(TimeInForce.DAY);
     }
 
-    /** Does what {@code status} tells the operator to do when a rebuilt node lacks the archive that a replacement needs. */
+    /**
+     * Does what {@code status} tells the operator to do when a rebuilt node lacks the archive that a replacement needs.
+     */
     private void restoreMissingArchives() {
         for (SimulatedNode node : simulation.getLiveNodes()) {
             if (node.isRunning()

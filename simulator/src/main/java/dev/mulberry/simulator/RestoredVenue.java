@@ -35,8 +35,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * New machines for all sites, built from the backup of a lost venue. The lost venue's checkers demand every confirmed event,
- * so this one has only a {@link RestoreChecker}.
+ * New machines for all sites, built from the backup of a lost venue. The lost venue's checkers demand every confirmed
+ * event, so this one has only a {@link RestoreChecker}.
  */
 public final class RestoredVenue {
     private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
@@ -47,7 +47,10 @@ public final class RestoredVenue {
     private final Cluster cluster;
     private final RestoreChecker checker;
 
-    /** Runs {@code restore} and each node's bootstrap, and starts the nodes. Time continues from that of {@code lostCluster}. */
+    /**
+     * Runs {@code restore} and each node's bootstrap, and starts the nodes. Time continues from that of
+     * {@code lostCluster}.
+     */
     public RestoredVenue(Cluster lostCluster, SimulatedBackup backup) {
         ClusterSettings settings = lostCluster.getSettings();
         scheduler = new Scheduler(lostCluster.getScheduler().getSeed() + 1);

@@ -51,7 +51,7 @@ import org.jspecify.annotations.Nullable;
  * A running cluster with its clients and checkers. Time passes only inside the {@code run} and {@code await} methods,
  * and any of them throws a {@link Violation} at the step that breaks a promise.
  *
- * {@snippet :
+ * <pre>{@code
  * Simulation simulation = Simulation.start(ClusterSettings.DEFAULT);
  * simulation.awaitOutcome(simulation.connectDealer("a").offer(90));
  * simulation.runFor(Duration.ofMillis(200));
@@ -59,7 +59,7 @@ import org.jspecify.annotations.Nullable;
  * simulation.awaitLeader("c", 0).cutPower();
  * assertThat(simulation.awaitOutcome(simulation.connectTrader("c").buy(30)).getFilledQuantity()).isEqualTo(30);
  * simulation.healAndVerify();
- * }
+ * }</pre>
  */
 public final class Simulation {
     /** How long a healthy cluster may take to do anything that a script waits for. */
@@ -203,8 +203,8 @@ public final class Simulation {
     }
 
     /**
-     * Tells the checkers that a site's unconfirmed events may be lost, and leaves it out of the final verification. Call
-     * it before the operator retires the site. Its nodes keep running unless the script stops them.
+     * Tells the checkers that a site's unconfirmed events may be lost, and leaves it out of the final verification.
+     * Call it before the operator retires the site. Its nodes keep running unless the script stops them.
      */
     public void declareSiteLost(String siteName) {
         int site = NodeId.parseSiteName(siteName);
@@ -319,7 +319,9 @@ public final class Simulation {
         return connectAccount(account, siteName, UnaryOperator.identity());
     }
 
-    /** Like {@link #connectAccount}. A site withdraws the account once it has had no such session for {@code timeout}. */
+    /**
+     * Like {@link #connectAccount}. A site withdraws the account once it has had no such session for {@code timeout}.
+     */
     public SimulatedClient connectWithCancelOnDisconnect(Account account, String siteName, Duration timeout) {
         SimulatedClient client = connectAccount(account, siteName, options -> options.withCancelOnDisconnect(timeout));
         checkers.recordCancelOnDisconnect(account.id(), () -> NodeId.parseSiteName(client.getSiteName()));

@@ -19,7 +19,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Bounds, in virtual time, how long any order waits when a node that leads shards and serves sessions fails under load. */
+/**
+ * Bounds, in virtual time, how long any order waits when a node that leads shards and serves sessions fails under load.
+ */
 class FailoverStallTest {
     private static final Duration SETTLING_TIME = Duration.ofSeconds(5);
     private static final Duration UNNOTICED_LATENCY = Duration.ofMillis(20);

@@ -10,7 +10,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Sends a steady flow of orders from several sessions of site a to every shard, and times the answers in virtual time. */
+/**
+ * Sends a steady flow of orders from several sessions of site a to every shard, and times the answers in virtual time.
+ */
 final class StallProbe {
     private static final int SESSION_COUNT = 7;
     private static final Duration INTERVAL = Duration.ofMillis(2);

@@ -15,7 +15,9 @@ public interface FileSystem {
         READ,
         /** Background writes, which reach the device in small pieces so that they never delay a commit for long. */
         PACED,
-        /** Latency-critical access that bypasses the page cache. Offsets and lengths are multiples of the block size. */
+        /**
+         * Latency-critical access that bypasses the page cache. Offsets and lengths are multiples of the block size.
+         */
         DIRECT
     }
 
@@ -26,10 +28,16 @@ public interface FileSystem {
     /** Returns the sorted names of the regular files in {@code directory}, or none if it does not exist. */
     List<String> listFiles(String directory) throws IOException;
 
-    /** Durably moves {@code source} over {@code target}. The replacement is atomic, but between directories a failure can leave both files. */
+    /**
+     * Durably moves {@code source} over {@code target}. The replacement is atomic, but between directories a failure
+     * can leave both files.
+     */
     void move(String source, String target) throws IOException;
 
-    /** Like {@link #move}, but returns false and changes nothing if {@code target} exists, or if another process creates it first. */
+    /**
+     * Like {@link #move}, but returns false and changes nothing if {@code target} exists, or if another process creates
+     * it first.
+     */
     boolean moveIfAbsent(String source, String target) throws IOException;
 
     /**

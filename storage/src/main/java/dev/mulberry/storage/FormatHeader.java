@@ -84,8 +84,8 @@ public record FormatHeader(String name, int magic, int version, int fieldBytes) 
     }
 
     /**
-     * Returns the fields of a file that consists of this header, as {@link #readFields} does. A read error is not reported as
-     * damage, because no peer has a copy of such a file and the error may be transient.
+     * Returns the fields of a file that consists of this header, as {@link #readFields} does. A read error is not
+     * reported as damage, because no peer has a copy of such a file and the error may be transient.
      */
     public ByteBuffer readFile(FileSystem fileSystem, String path) throws IOException {
         try (StorageFile file = fileSystem.open(path, FileSystem.OpenMode.READ)) {

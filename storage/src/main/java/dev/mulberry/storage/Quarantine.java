@@ -12,8 +12,8 @@ public final class Quarantine {
     private Quarantine() {}
 
     /**
-     * Durably moves {@code source} to {@code name} in the quarantine, without replacing a file. A quarantine on another volume
-     * needs a copy. If that fails, as at an unreadable sector, the file is renamed within its own volume.
+     * Durably moves {@code source} to {@code name} in the quarantine, without replacing a file. A quarantine on another
+     * volume needs a copy. If that fails, as at an unreadable sector, the file is renamed within its own volume.
      */
     public static void moveFile(FileSystem fileSystem, String source, String name) throws IOException {
         try {

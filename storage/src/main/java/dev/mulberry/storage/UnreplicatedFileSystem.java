@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.util.List;
 
 /**
- * A directory whose files no peer can repair. A read error there fails the operation instead of counting as damage, because it
- * may be transient and recovery would discard the only copy.
+ * A directory whose files no peer can repair. A read error there fails the operation instead of counting as damage,
+ * because it may be transient and recovery would discard the only copy.
  */
 public final class UnreplicatedFileSystem implements FileSystem {
     private final FileSystem delegate;

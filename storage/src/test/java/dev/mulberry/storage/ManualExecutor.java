@@ -7,7 +7,9 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A single-threaded {@link BackgroundExecutor} that runs tasks only when its owner asks, for the tests of any module. */
+/**
+ * A single-threaded {@link BackgroundExecutor} that runs tasks only when its owner asks, for the tests of any module.
+ */
 public final class ManualExecutor implements BackgroundExecutor {
     private final Queue<Action> pendingTasks = new ArrayDeque<>();
 

@@ -41,7 +41,9 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Times the operations off the order path on a new local cluster. journal/decisions/gateway-reads.md has the command. */
+/**
+ * Times the operations off the order path on a new local cluster. journal/decisions/gateway-reads.md has the command.
+ */
 final class ReadBenchmark {
     private static final int INSTRUMENT_COUNT = 1000;
     private static final int POSTING_COUNT = 2500;
@@ -66,7 +68,10 @@ final class ReadBenchmark {
         instruments = operator.listInstruments().join();
     }
 
-    /** Takes the cluster file, and distinct multiples of the usual size. {@code -DkeepPostings=true} leaves the postings for timing the commands, and allows only one size on a new cluster. */
+    /**
+     * Takes the cluster file, and distinct multiples of the usual size. {@code -DkeepPostings=true} leaves the postings
+     * for timing the commands, and allows only one size on a new cluster.
+     */
     public static void main(String[] arguments) throws IOException {
         ClusterConfiguration cluster = ClusterConfiguration.read(Path.of(arguments[0]));
         try (MulberryClient client = MulberryClient.create(cluster.getAuthorityCertificateFile())) {

@@ -10,9 +10,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Has BoringSSL, which ran the handshake, protect the records, until a {@link CompactRecordLayer} can take over.
  *
- * <p>BoringSSL reveals the traffic secrets but not the sequence numbers, which tickets and early messages have advanced. So this
- * class also decrypts each record that BoringSSL has accepted or produced. Only one sequence number authenticates a record, and a
- * wrong secret or an earlier key update authenticates none, in which case BoringSSL keeps the connection.
+ * <p>BoringSSL reveals the traffic secrets but not the sequence numbers, which tickets and early messages have
+ * advanced. So this class also decrypts each record that BoringSSL has accepted or produced. Only one sequence number
+ * authenticates a record, and a wrong secret or an earlier key update authenticates none, in which case BoringSSL keeps
+ * the connection.
  */
 final class BoringSslRecordLayer implements RecordLayer {
     /** Room for an alert that BoringSSL writes while it reads. It answers a key update with the next write. */
@@ -33,7 +34,9 @@ final class BoringSslRecordLayer implements RecordLayer {
     private boolean hasWritten;
     private boolean endOfInput;
 
-    /** Takes one reference to {@code engine}, which nothing else may call, and which has consumed only whole records. */
+    /**
+     * Takes one reference to {@code engine}, which nothing else may call, and which has consumed only whole records.
+     */
     BoringSslRecordLayer(
             ReferenceCountedOpenSslEngine engine,
             @Nullable TrafficSecret inboundSecret,
@@ -45,7 +48,9 @@ final class BoringSslRecordLayer implements RecordLayer {
         bio = SSL.bioNewByteBuffer(ssl, ALERT_BUFFER_BYTES);
     }
 
-    /** Returns the keys at their next sequence numbers, or null while those are unknown or BoringSSL has other state. */
+    /**
+     * Returns the keys at their next sequence numbers, or null while those are unknown or BoringSSL has other state.
+     */
     @Nullable
     CompactRecordLayer findSuccessor() {
         // Data under the first key rules out a key update and a partial handshake message. A write has flushed the

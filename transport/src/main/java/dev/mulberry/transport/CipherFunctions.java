@@ -15,8 +15,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The functions of AES-128-GCM in the system's OpenSSL 3, as its manual page provider-cipher(7) defines them. The EVP functions that
- * wrap them cost 0.4 µs more per record. As fields of a constant record, the handles compile to direct calls.
+ * The functions of AES-128-GCM in the system's OpenSSL 3, as its manual page provider-cipher(7) defines them. The EVP
+ * functions that wrap them cost 0.4 µs more per record. As fields of a constant record, the handles compile to direct
+ * calls.
  */
 record CipherFunctions(
         MethodHandle createContext,
@@ -98,7 +99,9 @@ record CipherFunctions(
                 linkFunction(addressesById, OSSL_FUNC_CIPHER_GET_CTX_PARAMS, int.class, 2));
     }
 
-    /** {@code namesAddress} points to an algorithm's names, which colons separate, and is 0 after the last algorithm. */
+    /**
+     * {@code namesAddress} points to an algorithm's names, which colons separate, and is 0 after the last algorithm.
+     */
     private static boolean isRequiredAlgorithm(long namesAddress) throws NoSuchMethodException {
         if (namesAddress == 0) {
             throw new NoSuchMethodException("the provider does not list " + ALGORITHM_NAME);

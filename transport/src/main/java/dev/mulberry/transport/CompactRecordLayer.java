@@ -10,9 +10,9 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * The record protocol of TLS 1.3 after the handshake (RFC 8446, sections 4.6, 5 and 6), on OpenSSL's AES-GCM. Its state is two
- * keys and two counters, where BoringSSL reads over 30 cache lines. Session tickets that arrive this late are discarded. See
- * journal/decisions/tls-records.md.
+ * The record protocol of TLS 1.3 after the handshake (RFC 8446, sections 4.6, 5 and 6), on OpenSSL's AES-GCM. Its state
+ * is two keys and two counters, where BoringSSL reads over 30 cache lines. Session tickets that arrive this late are
+ * discarded. See journal/decisions/tls-records.md.
  */
 final class CompactRecordLayer implements RecordLayer {
     /** Bounds the work that a peer can cause without sending data. */

@@ -9,9 +9,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Selects Reno for a Linux connection within one data center. BBR, the default of many hosts, costs each message 0.6 µs, and limits a
- * connection to four packets in flight for 200 ms of every 10 s. A longer path keeps the host's default, which recovers faster from a
- * loss. See journal/measurements/gateway-cost.md.
+ * Selects Reno for a Linux connection within one data center. BBR, the default of many hosts, costs each message 0.6
+ * µs, and limits a connection to four packets in flight for 200 ms of every 10 s. A longer path keeps the host's
+ * default, which recovers faster from a loss. See journal/measurements/gateway-cost.md.
  */
 final class CongestionControl {
     private static final Logger LOGGER = LoggerFactory.getLogger(CongestionControl.class);

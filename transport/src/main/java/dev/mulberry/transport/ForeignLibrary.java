@@ -6,8 +6,8 @@ import java.lang.reflect.Array;
 import java.util.Optional;
 
 /**
- * A shared library of the system, called through {@code java.lang.foreign}. That package is reached by reflection, because this
- * module also runs on Java 17. Pointers are passed as {@code long}, so it requires a 64-bit process.
+ * A shared library of the system, called through {@code java.lang.foreign}. That package is reached by reflection,
+ * because this module also runs on Java 17. Pointers are passed as {@code long}, so it requires a 64-bit process.
  */
 final class ForeignLibrary {
     private final Object symbolLookup;

@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the handshake of a connection that a {@link TlsHandover} then takes, and keeps its traffic secrets for the stream. */
+/**
+ * Runs the handshake of a connection that a {@link TlsHandover} then takes, and keeps its traffic secrets for the
+ * stream.
+ */
 public final class HandshakeHandler extends SslHandler {
     private static final Logger LOGGER = LoggerFactory.getLogger(HandshakeHandler.class);
 
@@ -33,7 +36,10 @@ public final class HandshakeHandler extends SslHandler {
     private volatile byte @Nullable [] clientSecret;
     private volatile byte @Nullable [] serverSecret;
 
-    /** @param engine from {@link SslContext#newEngine}. Unlike that of {@link SslContext#newHandler}, it consumes only whole records */
+    /**
+     * @param engine from {@link SslContext#newEngine}. Unlike that of {@link SslContext#newHandler}, it consumes only
+     *     whole records
+     */
     public HandshakeHandler(SSLEngine engine) {
         super(engine);
         sslAddress = engine instanceof ReferenceCountedOpenSslEngine nativeEngine ? nativeEngine.sslPointer() : 0;
@@ -59,7 +65,10 @@ public final class HandshakeHandler extends SslHandler {
         return "BoringSSL".equals(OpenSsl.versionString());
     }
 
-    /** Returns the first secret of the records that the client or else the server writes, if a compact record layer can use it. */
+    /**
+     * Returns the first secret of the records that the client or else the server writes, if a compact record layer can
+     * use it.
+     */
     @Nullable
     TrafficSecret findSecret(boolean ofClient) {
         byte[] secret = ofClient ? clientSecret : serverSecret;
@@ -84,7 +93,9 @@ public final class HandshakeHandler extends SslHandler {
         super.handlerRemoved0(context);
     }
 
-    /** Netty's binding has the callback, but its context keeps the handle that the binding needs in a protected field. */
+    /**
+     * Netty's binding has the callback, but its context keeps the handle that the binding needs in a protected field.
+     */
     private static void requestSecrets(ReferenceCountedOpenSslContext context) {
         try {
             Field handle = ReferenceCountedOpenSslContext.class.getDeclaredField("ctx");

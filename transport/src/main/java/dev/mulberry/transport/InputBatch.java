@@ -4,8 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The streams that one call of epoll has found ready. All are read, then decrypted, and then delivered, because the code of the kernel,
- * the cipher and a receiver would evict each other from the processor's caches. See journal/measurements/socket-batches.md.
+ * The streams that one call of epoll has found ready. All are read, then decrypted, and then delivered, because the
+ * code of the kernel, the cipher and a receiver would evict each other from the processor's caches. See
+ * journal/measurements/socket-batches.md.
  */
 final class InputBatch {
     /** More would delay the first stream's input. */

@@ -5,8 +5,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Closes a stream before its key has encrypted {@link #MAX_BYTES_PER_KEY}. Netty's binding of BoringSSL cannot start a key
- * update, so a new key takes a new connection, which peers and sessions open by themselves.
+ * Closes a stream before its key has encrypted {@link #MAX_BYTES_PER_KEY}. Netty's binding of BoringSSL cannot start a
+ * key update, so a new key takes a new connection, which peers and sessions open by themselves.
  */
 abstract class KeyLimitedStream implements TlsStream {
     private static final Logger LOGGER = LoggerFactory.getLogger(KeyLimitedStream.class);

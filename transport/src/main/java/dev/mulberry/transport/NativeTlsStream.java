@@ -24,13 +24,16 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stream on Linux. It takes its socket's events straight from Netty's epoll loop, and passes the bytes to a {@link RecordLayer}.
+ * The stream on Linux. It takes its socket's events straight from Netty's epoll loop, and passes the bytes to a
+ * {@link RecordLayer}.
  *
  * <p>With thousands of connections, each is out of the processor's cache when its next message comes, so a message
- * costs about one cache miss per object that it touches. This class leaves out the channel, its pipeline and the {@code
- * SSLEngine}, and allocates only for bytes that the socket does not take at once. See journal/decisions/peer-transport.md.
+ * costs about one cache miss per object that it touches. This class leaves out the channel, its pipeline and the
+ * {@code SSLEngine}, and allocates only for bytes that the socket does not take at once. See
+ * journal/decisions/peer-transport.md.
  *
- * <p>Invariant: the descriptor and the record layer are used only while {@link #open} is true, except that the descriptor stays valid until the last send in the {@link SendQueue} has been reaped.
+ * <p>Invariant: the descriptor and the record layer are used only while {@link #open} is true, except that the
+ * descriptor stays valid until the last send in the {@link SendQueue} has been reaped.
  */
 final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle, SendQueue.Owner {
     /** The limit of RFC 8446, section 5.2. */
@@ -187,7 +190,10 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle, S
         receiver.onInputExpected();
     }
 
-    /** Reads once, which bounds the input of one connection per iteration, to {@code offset}. Returns the next free offset. */
+    /**
+     * Reads once, which bounds the input of one connection per iteration, to {@code offset}. Returns the next free
+     * offset.
+     */
     int readRecords(int offset) {
         batchOffset = offset;
         batchLength = 0;

@@ -5,7 +5,10 @@ import java.util.Objects;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** The native buffers and the cipher context with which one thread serves all its connections, so that they stay in the cache. */
+/**
+ * The native buffers and the cipher context with which one thread serves all its connections, so that they stay in the
+ * cache.
+ */
 final class RecordBuffers {
     static final int MAX_PIECE_BYTES = 128 << 10;
 
@@ -39,7 +42,9 @@ final class RecordBuffers {
         return ciphertext;
     }
 
-    /** Returns the buffer of the decrypted input, in which each stream has the same offset as in {@link #getReceived}. */
+    /**
+     * Returns the buffer of the decrypted input, in which each stream has the same offset as in {@link #getReceived}.
+     */
     UnsafeBuffer getInput() {
         return input;
     }

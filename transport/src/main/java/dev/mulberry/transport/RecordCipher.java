@@ -7,10 +7,11 @@ import java.util.Objects;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * One thread's OpenSSL context for AES-128-GCM. It gets a new key for each record: expanding a key takes less time than the cache
- * misses on an expanded one per connection. See journal/decisions/tls-records.md.
+ * One thread's OpenSSL context for AES-128-GCM. It gets a new key for each record: expanding a key takes less time than
+ * the cache misses on an expanded one per connection. See journal/decisions/tls-records.md.
  *
- * <p>A record is its header, which is the associated data, its ciphertext and its tag. Callers check the bounds of all addresses.
+ * <p>A record is its header, which is the associated data, its ciphertext and its tag. Callers check the bounds of all
+ * addresses.
  */
 final class RecordCipher {
     static final int KEY_BYTES = 16;
@@ -81,8 +82,8 @@ final class RecordCipher {
     }
 
     /**
-     * Decrypts the {@code length} bytes between the header at {@code recordAddress} and the tag. Returns false, and leaves arbitrary
-     * bytes at {@code outputAddress}, if the record is not authentic.
+     * Decrypts the {@code length} bytes between the header at {@code recordAddress} and the tag. Returns false, and
+     * leaves arbitrary bytes at {@code outputAddress}, if the record is not authentic.
      */
     boolean decryptRecord(long recordAddress, int length, long outputAddress) {
         arguments.putLong(PARAMETERS_OFFSET + PARAMETER_DATA_OFFSET, recordAddress + HEADER_BYTES + length);

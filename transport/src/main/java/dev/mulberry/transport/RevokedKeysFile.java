@@ -13,7 +13,10 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** Reads the file that lists replaced node keys, one a line: the SHA-256 hash of the public key, the certificate's subject and the authority's signature. */
+/**
+ * Reads the file that lists replaced node keys, one a line: the SHA-256 hash of the public key, the certificate's
+ * subject and the authority's signature.
+ */
 public final class RevokedKeysFile {
     /** The file's name, in the directory of the authority's certificate. */
     public static final String NAME = "revoked-keys";

@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  * Passes the {@code send} calls of one event loop to a second thread. With a connection per account they take half of a
  * gateway loop's time. See journal/measurements/gateway-capacity.md.
  *
- * <p>The loop <em>submits</em> ciphertext, the sender <em>completes</em> it, and the loop <em>reaps</em> it, all in one order.
- * What a socket does not take returns to its stream, and so do the stream's later sends until it has none left here.
+ * <p>The loop <em>submits</em> ciphertext, the sender <em>completes</em> it, and the loop <em>reaps</em> it, all in one
+ * order. What a socket does not take returns to its stream, and so do the stream's later sends until it has none left
+ * here.
  */
 public final class SendQueue {
     static final int SLOT_BYTES = 2048;

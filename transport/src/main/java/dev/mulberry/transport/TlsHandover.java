@@ -20,8 +20,8 @@ public interface TlsHandover {
     TlsStream openStream(IoEventLoop eventLoop, TlsStream.Receiver receiver);
 
     /**
-     * Takes {@code channel} from its event loop, on which it then calls one of the two callbacks. The channel's {@link
-     * HandshakeHandler} must have completed its handshake and have nothing left to write.
+     * Takes {@code channel} from its event loop, on which it then calls one of the two callbacks. The channel's
+     * {@link HandshakeHandler} must have completed its handshake and have nothing left to write.
      */
     @SuppressWarnings("FutureReturnValueIgnored") // The listener handles both outcomes.
     static void detachChannel(Channel channel, Consumer<TlsHandover> onDetached, Runnable onClosed) {

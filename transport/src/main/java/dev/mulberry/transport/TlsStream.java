@@ -10,7 +10,10 @@ public interface TlsStream {
 
     /** Receives a stream's input. */
     interface Receiver {
-        /** Called before the event loop reads a batch of streams, for the first of them. The loop's wait has ended by then. */
+        /**
+         * Called before the event loop reads a batch of streams, for the first of them. The loop's wait has ended by
+         * then.
+         */
         default void onInputExpected() {}
 
         /** Handles the next decrypted bytes, which are valid only during the call. An exception closes the stream. */
@@ -33,10 +36,15 @@ public interface TlsStream {
         return false;
     }
 
-    /** Stops or resumes reading the socket, which TCP passes on to the sender. Input that was under way may still arrive. */
+    /**
+     * Stops or resumes reading the socket, which TCP passes on to the sender. Input that was under way may still
+     * arrive.
+     */
     void setInputPaused(boolean paused);
 
-    /** Encrypts and transmits. Never blocks; ignored once the stream is closed. Closes it at {@link #MAX_BYTES_PER_KEY}. */
+    /**
+     * Encrypts and transmits. Never blocks; ignored once the stream is closed. Closes it at {@link #MAX_BYTES_PER_KEY}.
+     */
     void writeBytes(DirectBuffer buffer, int offset, int length);
 
     /** Ignores further input and closes the connection. Queued bytes are lost. Idempotent. */

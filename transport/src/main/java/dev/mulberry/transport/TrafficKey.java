@@ -62,7 +62,9 @@ final class TrafficKey {
         sequenceNumber++;
     }
 
-    /** Writes a record at {@code recordOffset} of the ciphertext of {@code buffers}, and returns the offset of its end. */
+    /**
+     * Writes a record at {@code recordOffset} of the ciphertext of {@code buffers}, and returns the offset of its end.
+     */
     int encryptRecord(
             RecordBuffers buffers, int recordOffset, byte contentType, DirectBuffer content, int offset, int length) {
         UnsafeBuffer records = buffers.getCiphertext();
@@ -80,8 +82,8 @@ final class TrafficKey {
     }
 
     /**
-     * Decrypts the whole record at {@code recordOffset}, and returns the length of its content,
-     * its type and its padding, which is at least 1, or else {@link #NOT_AUTHENTIC}.
+     * Decrypts the whole record at {@code recordOffset}, and returns the length of its content, its type and its
+     * padding, which is at least 1, or else {@link #NOT_AUTHENTIC}.
      */
     int decryptRecord(
             RecordBuffers buffers, UnsafeBuffer records, int recordOffset, UnsafeBuffer output, int outputOffset) {

@@ -6,7 +6,10 @@ import java.security.GeneralSecurityException;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
-/** An application traffic secret of TLS_AES_128_GCM_SHA256, with the key and IV that RFC 8446, section 7.3, derives from it. */
+/**
+ * An application traffic secret of TLS_AES_128_GCM_SHA256, with the key and IV that RFC 8446, section 7.3, derives from
+ * it.
+ */
 final class TrafficSecret {
     static final String CIPHER_SUITE = "TLS_AES_128_GCM_SHA256";
 
@@ -35,7 +38,9 @@ final class TrafficSecret {
         return new TrafficSecret(expandLabel("traffic upd", secret.length).array());
     }
 
-    /** HKDF-Expand-Label with an empty context. No {@code length} exceeds the hash's, so it is the start of one HMAC. */
+    /**
+     * HKDF-Expand-Label with an empty context. No {@code length} exceeds the hash's, so it is the start of one HMAC.
+     */
     private ByteBuffer expandLabel(String label, int length) {
         byte[] labelBytes = ("tls13 " + label).getBytes(StandardCharsets.US_ASCII);
         byte contextLength = 0;

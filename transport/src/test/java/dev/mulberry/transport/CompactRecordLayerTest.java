@@ -27,7 +27,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Records that no TLS library sends on request. {@link TlsStreamTest} and {@link OpenSslPeerTest} check the ordinary ones. */
+/**
+ * Records that no TLS library sends on request. {@link TlsStreamTest} and {@link OpenSslPeerTest} check the ordinary
+ * ones.
+ */
 class CompactRecordLayerTest {
     private static final TrafficSecret INBOUND_SECRET = new TrafficSecret(createBytes(32));
     private static final TrafficSecret OUTBOUND_SECRET = INBOUND_SECRET.deriveNextSecret();

@@ -26,8 +26,8 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Prints the thread CPU time that a request and its answer cost a client and a server, over as many connections as a gateway loop
- * has at the peak. See journal/measurements/gateway-cost.md.
+ * Prints the thread CPU time that a request and its answer cost a client and a server, over as many connections as a
+ * gateway loop has at the peak. See journal/measurements/gateway-cost.md.
  */
 public final class StreamBenchmark {
     private static final int CONNECTION_COUNT = Integer.getInteger("connections", 1044);

@@ -15,9 +15,10 @@ import java.util.function.BinaryOperator;
  * Tells whether one site may have stopped filling a posting. That can precede the posting's own cancel events:
  *
  * <ul>
- *   <li>A mass cancel or a cancel-on-disconnect stops its targets at once, and another cancel or a fill can end one of them first.
- *   <li>A cancel or cancel-on-disconnect that is sent ahead of a backlog can stop its target without an event, at a site whose clock is
- *       behind the sender's. So can a mass cancel of rules version 5.
+ *   <li>A mass cancel or a cancel-on-disconnect stops its targets at once, and another cancel or a fill can end one of
+ *       them first.
+ *   <li>A cancel or cancel-on-disconnect that is sent ahead of a backlog can stop its target without an event, at a
+ *       site whose clock is behind the sender's. So can a mass cancel of rules version 5.
  * </ul>
  */
 final class CancelTimes {
@@ -68,7 +69,10 @@ final class CancelTimes {
                                 .anyMatch(copy -> mayPrecede(copy, orderEvent)));
     }
 
-    /** Returns whether {@code cause} precedes {@code orderEvent} by timestamp, or is another site's and may do so in real time. */
+    /**
+     * Returns whether {@code cause} precedes {@code orderEvent} by timestamp, or is another site's and may do so in
+     * real time.
+     */
     private boolean mayPrecede(HistoryEvent cause, HistoryEvent orderEvent) {
         return cause.timestamp() < orderEvent.timestamp()
                 || (cause.eventId().origin() != site

@@ -4,7 +4,9 @@ import dev.mulberry.audit.record.HistoryEvent;
 import dev.mulberry.protocol.LogPosition;
 import org.jspecify.annotations.Nullable;
 
-/** What a site had applied when it logged {@code event}. {@code lastImport} is its latest IMPORTED event before that. */
+/**
+ * What a site had applied when it logged {@code event}. {@code lastImport} is its latest IMPORTED event before that.
+ */
 record CausalPast(HistoryEvent event, @Nullable HistoryEvent lastImport) {
     boolean containsEvent(HistoryEvent other) {
         int origin = other.eventId().origin();

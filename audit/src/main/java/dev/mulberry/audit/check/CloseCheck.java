@@ -10,7 +10,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Checks that a close ends the orders that rest at a site when it arrives there, and that closes with one id run once. */
+/**
+ * Checks that a close ends the orders that rest at a site when it arrives there, and that closes with one id run once.
+ */
 record CloseCheck(ShardRecord shard, Closes closes, Findings findings) {
     void checkCloses(Collection<RequestTrace> traces) {
         traces.forEach(this::checkOrder);

@@ -63,8 +63,8 @@ final class Closes {
     }
 
     /**
-     * Returns whether another site logged a numbered close after {@code start}, whose number the site of {@code start} had
-     * already logged. Rules version 5 takes that close for a repeat: it ends the order, and logs no VENUE_CLOSED.
+     * Returns whether another site logged a numbered close after {@code start}, whose number the site of {@code start}
+     * had already logged. Rules version 5 takes that close for a repeat: it ends the order, and logs no VENUE_CLOSED.
      */
     boolean precedesRepeatedNumber(Report start) {
         Log log = Log.of(start.eventId());

@@ -14,7 +14,10 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Compares the time of each fill, within the bounds of {@link EventTimes}, with its order's quota wait and its posting's suspension timeout, and that of each first event with its expiry. */
+/**
+ * Compares the time of each fill, within the bounds of {@link EventTimes}, with its order's quota wait and its
+ * posting's suspension timeout, and that of each first event with its expiry.
+ */
 final class DeadlineCheck {
     /** The last attempt of an order may be this late. */
     private static final long MAX_TIMER_DELAY_MILLIS = 100;

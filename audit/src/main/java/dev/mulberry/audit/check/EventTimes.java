@@ -10,9 +10,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Bounds the moment at which each event was stamped, on the recorder's clock. An event follows the sending of every request that its log
- * had answered by then, and precedes the receipt of every report from there on. Those bounds have no clock error. Where they are wider
- * than the event's own wall time with the clock bound, that counts instead.
+ * Bounds the moment at which each event was stamped, on the recorder's clock. An event follows the sending of every
+ * request that its log had answered by then, and precedes the receipt of every report from there on. Those bounds have
+ * no clock error. Where they are wider than the event's own wall time with the clock bound, that counts instead.
  */
 final class EventTimes {
     /** One origin log. The three arrays have one element for each event. */

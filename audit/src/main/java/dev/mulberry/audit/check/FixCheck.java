@@ -42,7 +42,9 @@ import quickfix.field.Symbol;
 import quickfix.field.Text;
 import quickfix.field.TimeInForce;
 
-/** Checks one FIX session against docs/integrating/fix.md, the execution report rules of FIX 4.4 and the final history. */
+/**
+ * Checks one FIX session against docs/integrating/fix.md, the execution report rules of FIX 4.4 and the final history.
+ */
 final class FixCheck {
     private static final Set<String> PLACING_TYPES =
             Set.of(MsgType.ORDER_SINGLE, MsgType.ORDER_CANCEL_REPLACE_REQUEST, MsgType.QUOTE);

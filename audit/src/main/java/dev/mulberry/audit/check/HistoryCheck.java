@@ -151,7 +151,9 @@ final class HistoryCheck {
                 && report.counterpartyRequestId() == (maker ? event.requestId() : event.postingRequestId());
     }
 
-    /** A REJECTED report has no price or quantity. Its event has those of the posting or amend that it first answers. */
+    /**
+     * A REJECTED report has no price or quantity. Its event has those of the posting or amend that it first answers.
+     */
     private boolean matchesTerms(Report report, HistoryEvent event, Map<Long, RequestTrace> tracesById) {
         if (!event.type().equals("REJECTED")) {
             return hasTerms(event, report.price(), report.quantity());

@@ -8,7 +8,10 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
-/** Tells from the history, as one site applied it, whether both peers have lately acknowledged that site's events promptly. */
+/**
+ * Tells from the history, as one site applied it, whether both peers have lately acknowledged that site's events
+ * promptly.
+ */
 final class LinkHealth implements SiteReplay.Listener {
     static final long MAX_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 

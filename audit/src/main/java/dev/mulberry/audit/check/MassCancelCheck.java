@@ -20,7 +20,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
-/** Checks one site's fills and cancels against the {@link MassCancelModel} and the ACCOUNT_WITHDRAWN events that it has applied. */
+/**
+ * Checks one site's fills and cancels against the {@link MassCancelModel} and the ACCOUNT_WITHDRAWN events that it has
+ * applied.
+ */
 final class MassCancelCheck implements SiteReplay.Listener {
     private final int site;
     private final ShardRecord shard;
@@ -36,7 +39,9 @@ final class MassCancelCheck implements SiteReplay.Listener {
         this.findings = findings;
     }
 
-    /** An accepted mass cancel is in the history, unless a later one of its session has superseded it or a site is lost. */
+    /**
+     * An accepted mass cancel is in the history, unless a later one of its session has superseded it or a site is lost.
+     */
     static void checkAcceptances(ShardRecord shard, MassCancelModel model, Findings findings) {
         for (SessionLog session : shard.sessions()) {
             Map<Long, Request> massCancelsById = new LinkedHashMap<>();
@@ -138,7 +143,10 @@ final class MassCancelCheck implements SiteReplay.Listener {
         }
     }
 
-    /** The venue also cancels for a disconnection, a delisting, and the retirement of the site of a posting with a suspension timeout. Another site's cancel can arrive ahead of its cause. */
+    /**
+     * The venue also cancels for a disconnection, a delisting, and the retirement of the site of a posting with a
+     * suspension timeout. Another site's cancel can arrive ahead of its cause.
+     */
     private boolean hasOtherCause(HistoryEvent start) {
         return model.findWithdrawals(start).findAny().isPresent()
                 || shard.incidents()
@@ -148,7 +156,9 @@ final class MassCancelCheck implements SiteReplay.Listener {
                         && shard.wasRetired(start.eventId().origin()));
     }
 
-    /** A mass cancel names the lower ids that its session has sent. The sessions of the FIX gateway have no log here. */
+    /**
+     * A mass cancel names the lower ids that its session has sent. The sessions of the FIX gateway have no log here.
+     */
     private boolean mayBeNamed(HistoryEvent start, long massCancelId) {
         return start.requestId() < massCancelId
                 && shard.sessions().stream()

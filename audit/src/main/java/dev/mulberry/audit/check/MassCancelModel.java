@@ -14,8 +14,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Tells from a shard's history which mass cancels must, and which may, end each posting and order: those of which its site had applied no
- * copy. A close that cancels postings and a disable are mass cancels with a negative id.
+ * Tells from a shard's history which mass cancels must, and which may, end each posting and order: those of which its
+ * site had applied no copy. A close that cancels postings and a disable are mass cancels with a negative id.
  */
 final class MassCancelModel {
     private static final int ALL_ACCOUNTS = -1;
@@ -124,7 +124,10 @@ final class MassCancelModel {
                 .flatMap(this::streamMassCancels);
     }
 
-    /** Returns whether the site of {@code start} had applied neither {@code massCancel} nor a later one of a sender of it. */
+    /**
+     * Returns whether the site of {@code start} had applied neither {@code massCancel} nor a later one of a sender of
+     * it.
+     */
     boolean mustEnd(MassCancel massCancel, CausalPast start) {
         return massCancel.copies.stream()
                         .allMatch(copy -> !start.containsEvent(copy) && isInTime(copy, massCancel, start))
@@ -136,7 +139,8 @@ final class MassCancelModel {
     }
 
     /**
-     * Returns whether the site of {@code start} had applied no copy of {@code massCancel}, and nothing that supersedes all copies.
+     * Returns whether the site of {@code start} had applied no copy of {@code massCancel}, and nothing that supersedes
+     * all copies.
      */
     boolean mayEnd(MassCancel massCancel, CausalPast start) {
         if (mayHaveEvictedIds) {

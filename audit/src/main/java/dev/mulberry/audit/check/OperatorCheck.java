@@ -6,7 +6,10 @@ import dev.mulberry.audit.record.HistoryEvent;
 import dev.mulberry.audit.record.PlacementStep;
 import java.util.List;
 
-/** Checks the results of operator commands against docs/operating/commands.md, docs/operating/history.md and docs/operating/placement.md. */
+/**
+ * Checks the results of operator commands against docs/operating/commands.md, docs/operating/history.md and
+ * docs/operating/placement.md.
+ */
 final class OperatorCheck {
     private final Findings findings;
 

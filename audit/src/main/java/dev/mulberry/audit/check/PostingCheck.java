@@ -80,7 +80,10 @@ final class PostingCheck {
                 .anyMatch(answer -> shard.isVoid(answer.eventId()) && answer.type() != ReportType.REJECTED);
     }
 
-    /** Returns the most that the posts and amends which were lost with their site can have added. Only void fills can have used it. */
+    /**
+     * Returns the most that the posts and amends which were lost with their site can have added. Only void fills can
+     * have used it.
+     */
     private long computeVoidIssuedQuantity() {
         long increase = voidAmendQuantities.values().stream()
                 .mapToLong(quantity -> quantity - minRequestedQuantity)

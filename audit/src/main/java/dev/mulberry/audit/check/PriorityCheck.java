@@ -154,7 +154,10 @@ final class PriorityCheck implements SiteReplay.Listener {
         }
     }
 
-    /** Returns the first posting of {@code book} that {@code event} should have taken, unless a cancel explains why it did not. */
+    /**
+     * Returns the first posting of {@code book} that {@code event} should have taken, unless a cancel explains why it
+     * did not.
+     */
     private Optional<Posting> findUncancelledPosting(Book book, HistoryEvent event, Predicate<Posting> isEligible) {
         NavigableSet<Posting> postings = getFillablePostings(book);
         while (!postings.isEmpty() && isEligible.test(postings.first())) {

@@ -19,8 +19,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that a site with healthy links uses the quota that it holds, its reserve included: it fills no new order at a much worse
- * price, does not keep refusing orders, and leaves none resting.
+ * Checks that a site with healthy links uses the quota that it holds, its reserve included: it fills no new order at a
+ * much worse price, does not keep refusing orders, and leaves none resting.
  *
  * <p>Holdings are lower bounds. Only postings and orders without a minimum are checked.
  */

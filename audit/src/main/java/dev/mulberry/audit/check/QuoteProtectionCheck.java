@@ -47,7 +47,10 @@ record QuoteProtectionCheck(ShardRecord shard, Findings findings) {
         }
     }
 
-    /** {@code earlierFills} follow the log's last withdrawal. Two leaders' clocks can differ, which shortens the interval. */
+    /**
+     * {@code earlierFills} follow the log's last withdrawal. Two leaders' clocks can differ, which shortens the
+     * interval.
+     */
     private void checkFill(HistoryEvent fill, Deque<HistoryEvent> earlierFills, QuoteLimit limit) {
         long startTimestamp = fill.timestamp() - limit.interval().toNanos() + 2 * HistoryCheck.CLOCK_BOUND_NANOS;
         earlierFills.removeIf(earlier -> earlier.timestamp() < startTimestamp);

@@ -23,8 +23,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Checks the reason of each refusal, and the type and fields of each report of an order, against docs/integrating/protocol.md. The recorder's
- * requests are all permitted, and valid but for the risk rules.
+ * Checks the reason of each refusal, and the type and fields of each report of an order, against
+ * docs/integrating/protocol.md. The recorder's requests are all permitted, and valid but for the risk rules.
  */
 final class ReasonCheck {
     private final ShardRecord shard;

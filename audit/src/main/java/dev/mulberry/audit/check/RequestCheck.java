@@ -36,7 +36,9 @@ final class RequestCheck {
     private final Findings findings;
     private final CancelLatencies cancelLatencies;
 
-    /** For each site, maps the second in which requests were sent to the earliest time at which the shard answered one. */
+    /**
+     * For each site, maps the second in which requests were sent to the earliest time at which the shard answered one.
+     */
     private final List<NavigableMap<Long, Long>> answerTimesBySite = Stream.<NavigableMap<Long, Long>>generate(
                     TreeMap::new)
             .limit(Protocol.MAX_SITE_COUNT)
@@ -133,7 +135,9 @@ final class RequestCheck {
         }
     }
 
-    /** A replacement site runs a resend again if all events of the first run are void, so each run is checked by itself. */
+    /**
+     * A replacement site runs a resend again if all events of the first run are void, so each run is checked by itself.
+     */
     private void checkOrderTerms(Order order, RequestTrace trace, List<Received> answers) {
         Collection<List<Received>> runs = answers.stream()
                 .collect(Collectors.groupingBy(answer ->

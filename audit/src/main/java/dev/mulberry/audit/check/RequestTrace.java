@@ -20,7 +20,8 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * One request with everything that any session observed about it. The recorder's request ids are unique across accounts.
+ * One request with everything that any session observed about it. The recorder's request ids are unique across
+ * accounts.
  *
  * @param copies the first transmission, and each retry by the application
  * @param reports the earliest receipt of each report that names the request, also as a target, in timestamp order

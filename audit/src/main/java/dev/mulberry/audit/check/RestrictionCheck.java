@@ -14,7 +14,10 @@ import dev.mulberry.client.model.Report;
 import dev.mulberry.protocol.ReportType;
 import java.util.Collection;
 
-/** Checks who traded with whom and when, against firms, blocks, exhausted limits and trading phases. Void fills count too. */
+/**
+ * Checks who traded with whom and when, against firms, blocks, exhausted limits and trading phases. Void fills count
+ * too.
+ */
 final class RestrictionCheck {
     private final ShardRecord shard;
     private final Controls controls;

@@ -18,11 +18,17 @@ import java.util.Collection;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the price band, the maximum order value and the minimum fill quantity of each instrument with {@link RiskLimits}. */
+/**
+ * Checks the price band, the maximum order value and the minimum fill quantity of each instrument with
+ * {@link RiskLimits}.
+ */
 record RiskCheck(ShardRecord shard, Findings findings) {
     private static final Set<String> TERMS_TYPES = Set.of("POSTED", "REPRICED", "AMENDED");
 
-    /** Returns whether the terms of {@code request} can justify {@code reason}. An amend is also judged with the terms that it keeps. */
+    /**
+     * Returns whether the terms of {@code request} can justify {@code reason}. An amend is also judged with the terms
+     * that it keeps.
+     */
     static boolean mayBreakRule(Controls controls, Request request, Reason reason) {
         RiskLimits limits = findLimits(controls, request);
         Terms terms = Terms.of(request);

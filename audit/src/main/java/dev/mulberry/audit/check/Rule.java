@@ -1,6 +1,9 @@
 package dev.mulberry.audit.check;
 
-/** The checked properties, each with the number of its promise in docs/concepts/guarantees.md or the name of its feature. */
+/**
+ * The checked properties, each with the number of its promise in docs/concepts/guarantees.md or the name of its
+ * feature.
+ */
 public enum Rule {
     /** In timestamp order, the fills of a posting never exceed its last final quantity. Void fills count too. */
     NO_OVERSELL(1),
@@ -14,15 +17,22 @@ public enum Rule {
     EXECUTED_AT_MOST_ONCE(1),
     /** A request that was rejected with any reason but OUTCOME_UNKNOWN has no surviving event. */
     REJECTION_CHANGES_NOTHING(1),
-    /** A final cancel says that its target never ran only if the history lacks it, and that it had ended only if it ran. */
+    /**
+     * A final cancel says that its target never ran only if the history lacks it, and that it had ended only if it ran.
+     */
     CANCEL_REASON_IS_TRUE(1),
-    /** An amend is rejected as TARGET_CLOSED only after its posting ended, and as STALE_AMEND only if a later one ran. */
+    /**
+     * An amend is rejected as TARGET_CLOSED only after its posting ended, and as STALE_AMEND only if a later one ran.
+     */
     AMEND_REASON_IS_TRUE(1),
     /** Each filled total of an order is the sum of its earlier fills, and no fill follows its final cancel. */
     ORDER_TOTAL_IS_EXACT(1),
     /** No valid request is refused as invalid, or for a halt, cancel or retirement that never happened. */
     REFUSAL_REASON_IS_POSSIBLE(1),
-    /** An order's report has its side and quantity, is terminal only at its end, and has a reason that fits its time in force. */
+    /**
+     * An order's report has its side and quantity, is terminal only at its end, and has a reason that fits its time in
+     * force.
+     */
     ORDER_REPORT_IS_WELL_FORMED(1),
     /** No order is both sent and filled during a halt of its instrument. */
     HALT_STOPS_FILLS(1),
@@ -107,7 +117,10 @@ public enum Rule {
     NO_FILLABLE_ORDER_RESTS("matching"),
     /** A queued order does not fill after its quota wait. */
     FILL_WITHIN_QUOTA_WAIT("matching"),
-    /** A site does not fill a posting while it lacks an event of the home that is older than the posting's suspension timeout. */
+    /**
+     * A site does not fill a posting while it lacks an event of the home that is older than the posting's suspension
+     * timeout.
+     */
     FILL_WITHIN_SUSPENSION_TIMEOUT("matching"),
 
     /** A posting that is sent with an age does not start after its request timeout. */
@@ -142,7 +155,9 @@ public enum Rule {
     /** A drop copy receives each fill of its account once, from any site, and then one confirmation or bust. */
     DROP_COPY_MATCHES_HISTORY("fix"),
 
-    /** Every posting, amend and fill meets its instrument's tick and lot size, and every posting its minimum quantity. */
+    /**
+     * Every posting, amend and fill meets its instrument's tick and lot size, and every posting its minimum quantity.
+     */
     INSTRUMENT_RULES_HOLD("instruments"),
     /** No fill, share or move of quota is below its instrument's minimum fill quantity. */
     FILL_MEETS_INSTRUMENT_MINIMUM("instruments"),
@@ -155,17 +170,25 @@ public enum Rule {
     FIRM_NEVER_TRADES_WITH_ITSELF("controls"),
     /** Each side's report of a fill names the firm of the other side. */
     FILL_NAMES_COUNTERPARTY_FIRM("controls"),
-    /** From the answer to a block until its unblock is sent, no site that is not pending fills between the two firms. */
+    /**
+     * From the answer to a block until its unblock is sent, no site that is not pending fills between the two firms.
+     */
     BLOCK_STOPS_FILLS("controls"),
     /** No order, posting or amend runs with a price outside its instrument's band. */
     PRICE_BAND_HOLDS("controls"),
     /** No order, posting or amend runs with a value above its instrument's maximum. */
     MAX_ORDER_VALUE_HOLDS("controls"),
-    /** A firm's surviving fills of one day, over all shards and sites, never exceed the highest limit that was sent by then. */
+    /**
+     * A firm's surviving fills of one day, over all shards and sites, never exceed the highest limit that was sent by
+     * then.
+     */
     DAILY_LIMIT_HOLDS("controls"),
     /** After a limit is lowered below what the firm has used, no site that is not pending fills its orders. */
     LOWER_DAILY_LIMIT_STOPS_FILLS("controls"),
-    /** Once a dealer's fills in one shard at one site reach its quote protection, no further order fills before a withdrawal. */
+    /**
+     * Once a dealer's fills in one shard at one site reach its quote protection, no further order fills before a
+     * withdrawal.
+     */
     QUOTE_PROTECTION_STOPS_FILLS("controls"),
     /** Only a dealer with quote protection has a trigger, and each of its sessions receives it. */
     QUOTE_PROTECTION_IS_REPORTED("controls"),
@@ -191,7 +214,10 @@ public enum Rule {
     EXPORT_MATCHES_HISTORY("export"),
     /** An export with {@code --through} that succeeds holds every event up to that time, and no later one. */
     EXPORT_IS_COMPLETE("export"),
-    /** The file of {@code --follow}, killed and continued at one site after another, holds the final history, row by row. */
+    /**
+     * The file of {@code --follow}, killed and continued at one site after another, holds the final history, row by
+     * row.
+     */
     SUBSCRIPTION_MATCHES_HISTORY("export"),
     /** Another site writes the same bytes for the same ranges. */
     EXPORTS_ARE_IDENTICAL("export"),

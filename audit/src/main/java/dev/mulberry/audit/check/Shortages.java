@@ -9,7 +9,10 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Recognizes the expiries for lack of quantity of orders that would have taken any size of any posting, on instruments that were never halted. */
+/**
+ * Recognizes the expiries for lack of quantity of orders that would have taken any size of any posting, on instruments
+ * that were never halted.
+ */
 record Shortages(
         Map<Long, RequestTrace> tracesById, Set<Integer> haltedInstrumentIds, Set<Integer> restrictedAccountIds) {
     /** The {@code reason} is SOLD_OUT or NO_LOCAL_QUOTA. */

@@ -12,8 +12,9 @@ import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 
 /**
- * Follows the unfilled quantity of each posting at all sites together, as one site knows it. It omits postings with a minimum, those
- * that were ever frozen or suspended, and all after a retirement, because an unknown part of them is then in doubt.
+ * Follows the unfilled quantity of each posting at all sites together, as one site knows it. It omits postings with a
+ * minimum, those that were ever frozen or suspended, and all after a retirement, because an unknown part of them is
+ * then in doubt.
  */
 final class SoldOutCheck implements SiteReplay.Listener {
     private static final Comparator<Posting> BEST_PRICE_FIRST = Comparator.<Posting>comparingLong(

@@ -47,7 +47,9 @@ public record BookFields(
         return origin == 0 ? indexA : origin == 1 ? indexB : indexC;
     }
 
-    /** Returns the timestamp below which an ACCOUNT_WITHDRAWN event covers the postings and orders of {@code origin}. */
+    /**
+     * Returns the timestamp below which an ACCOUNT_WITHDRAWN event covers the postings and orders of {@code origin}.
+     */
     public long getWithdrawalLimit(int origin) {
         return origin == 0 ? timestampA : origin == 1 ? timestampB : timestampC;
     }

@@ -13,7 +13,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
- * The venue controls that were set during the run, and the operator's busts and reads of trades. Any thread may add to them.
+ * The venue controls that were set during the run, and the operator's busts and reads of trades. Any thread may add to
+ * them.
  *
  * @param firmsByAccountId the accounts that trade under the controls; the name is empty for one without a firm
  * @param restrictedAccountIds the traders whose orders may pass over a posting because of a block or a daily limit

@@ -12,7 +12,10 @@ import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An operator who repeatedly closes the venue, with or without its postings, and reopens it. It gives each id at one or two sites. */
+/**
+ * An operator who repeatedly closes the venue, with or without its postings, and reopens it. It gives each id at one or
+ * two sites.
+ */
 record CloseCycle(List<Session> operatorsBySite, String idPrefix, Incidents incidents, RandomGenerator random) {
     private static final Logger LOG = LoggerFactory.getLogger(CloseCycle.class);
     private static final Duration TRADING_DURATION = Duration.ofSeconds(6);

@@ -40,8 +40,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Trades a few instruments with risk rules between firms, while an operator and a dealer change blocks and daily limits. Its sessions
- * are recorded like all others, so the rules of the five guarantees cover them too.
+ * Trades a few instruments with risk rules between firms, while an operator and a dealer change blocks and daily
+ * limits. Its sessions are recorded like all others, so the rules of the five guarantees cover them too.
  */
 final class ControlRecorder {
     private static final int INSTRUMENT_COUNT = 6;
@@ -53,7 +53,9 @@ final class ControlRecorder {
     private static final QuoteLimit QUOTE_LIMIT = new QuoteLimit(40_000, Duration.ofSeconds(5));
     private static final Set<Integer> ALL_SITES = Set.of(0, 1, 2);
 
-    /** Below the firm's demand even with {@link ScheduleCycle}, so that its orders meet the limit throughout the run. */
+    /**
+     * Below the firm's demand even with {@link ScheduleCycle}, so that its orders meet the limit throughout the run.
+     */
     private static final long LIMIT_INCREMENT = 8_000;
 
     private static final Duration LIMIT_INTERVAL = Duration.ofSeconds(3);

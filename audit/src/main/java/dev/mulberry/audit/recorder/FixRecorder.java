@@ -38,7 +38,10 @@ public final class FixRecorder implements AutoCloseable {
     private final SplittableRandom random;
     private volatile int site;
 
-    /** Starts a gateway for {@code site}, with its files in {@code directory}. The dealer and {@code copiedAccount} get drop copies. */
+    /**
+     * Starts a gateway for {@code site}, with its files in {@code directory}. The dealer and {@code copiedAccount} get
+     * drop copies.
+     */
     public FixRecorder(
             ClusterConfiguration cluster,
             int site,

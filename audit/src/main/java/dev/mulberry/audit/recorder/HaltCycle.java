@@ -15,8 +15,8 @@ record HaltCycle(SiteCommands commands, Instrument instrument, Incidents inciden
     private static final Duration STEP_INTERVAL = Duration.ofSeconds(1);
 
     /**
-     * Halts only after a resume that every node enforces, so that the two are never concurrent. The instrument may still be
-     * halted after {@code duration}.
+     * Halts only after a resume that every node enforces, so that the two are never concurrent. The instrument may
+     * still be halted after {@code duration}.
      */
     void runCycles(Duration duration) throws InterruptedException, JsonProcessingException {
         long deadlineNanos = System.nanoTime() + duration.toNanos();

@@ -120,7 +120,10 @@ public final class Recorder implements AutoCloseable {
         return getOperatorSession(0).getLogon().shardCount();
     }
 
-    /** Creates the instruments and accounts, connects each trader to one site and each dealer to two, and returns a trader. */
+    /**
+     * Creates the instruments and accounts, connects each trader to one site and each dealer to two, and returns a
+     * trader.
+     */
     public AccountDefinition connectAccounts(int accountCount) {
         List<Instrument> instruments = createInstruments();
         List<AccountDefinition> accounts = IntStream.range(0, accountCount)
@@ -230,7 +233,10 @@ public final class Recorder implements AutoCloseable {
         }
     }
 
-    /** Adds two dealers who send many mass cancels for two instruments. One has more sessions than the eight senders that a scope always remembers. */
+    /**
+     * Adds two dealers who send many mass cancels for two instruments. One has more sessions than the eight senders
+     * that a scope always remembers.
+     */
     public void startSenders(Duration duration, boolean usesExpiry) {
         List<Instrument> instruments = listInstruments(0);
         List<Instrument> tradedInstruments = List.of(instruments.getFirst(), instruments.get(2));
@@ -291,7 +297,10 @@ public final class Recorder implements AutoCloseable {
         disconnectTask = executor.submit(() -> cycle.runCycles(dealerOptions, duration));
     }
 
-    /** Waits for the outstanding answers, buys all remaining inventory, ends the trading day, and closes the trading sessions. */
+    /**
+     * Waits for the outstanding answers, buys all remaining inventory, ends the trading day, and closes the trading
+     * sessions.
+     */
     public void finishLoad(List<Integer> liveSites) throws InterruptedException, ExecutionException {
         Instrument haltedInstrument = Objects.requireNonNull(haltTask).get();
         disconnectTask.get();

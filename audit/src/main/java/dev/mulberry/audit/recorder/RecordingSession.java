@@ -55,8 +55,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * An application that follows docs/integrating/client.md, and logs what it sends and receives. Besides trading it retries requests,
- * reads, moves between sites, and restarts from its resume token. Confined to the single event loop of its client.
+ * An application that follows docs/integrating/client.md, and logs what it sends and receives. Besides trading it
+ * retries requests, reads, moves between sites, and restarts from its resume token. Confined to the single event loop
+ * of its client.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed query or logon is an expected result of a fault.
 final class RecordingSession implements SessionListener {
@@ -64,7 +65,9 @@ final class RecordingSession implements SessionListener {
     private static final int MAX_RECENT_REQUEST_COUNT = 64;
     private static final int MAX_DISCONNECTED_SECONDS = 8;
 
-    /** A batch is one write, so fewer accounts at the same rate suit a network that is limited by packets per second. */
+    /**
+     * A batch is one write, so fewer accounts at the same rate suit a network that is limited by packets per second.
+     */
     private static final int MAX_BATCHES_PER_SECOND = 200;
 
     private static final int MAX_LIFETIME_MILLIS = 1500;
@@ -72,7 +75,10 @@ final class RecordingSession implements SessionListener {
     /** The default of the client library. */
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
-    /** A restarted session takes a counter id for a resend only within its request timeout, and otherwise a mass cancel's is refused as reused. */
+    /**
+     * A restarted session takes a counter id for a resend only within its request timeout, and otherwise a mass
+     * cancel's is refused as reused.
+     */
     private static final Duration MAX_MASS_CANCEL_RETRY_AGE = Duration.ofSeconds(20);
 
     private record RecentRequest(int site, Request request, long wallNanos) {
@@ -140,7 +146,10 @@ final class RecordingSession implements SessionListener {
         movePercent = 14;
     }
 
-    /** Sends each posting with little of its request timeout left, and records its end. Call it before {@link #startLoad}. */
+    /**
+     * Sends each posting with little of its request timeout left, and records its end. Call it before
+     * {@link #startLoad}.
+     */
     void enableExpiry(Map<Long, Long> expiryWallNanosById) {
         this.expiryWallNanosById = expiryWallNanosById;
     }

@@ -19,9 +19,9 @@ import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /**
- * Draws the requests of one account. Supply is slightly below demand, so most postings sell to their last unit, where an
- * accounting error becomes an oversell. Thread-safe: a dealer's sessions at different sites share one generator, and so
- * amend and cancel each other's postings, even before those arrive.
+ * Draws the requests of one account. Supply is slightly below demand, so most postings sell to their last unit, where
+ * an accounting error becomes an oversell. Thread-safe: a dealer's sessions at different sites share one generator, and
+ * so amend and cancel each other's postings, even before those arrive.
  */
 final class RequestGenerator {
     static final int ORDERS_PER_DEALER_REQUEST = 25;
@@ -71,7 +71,10 @@ final class RequestGenerator {
                 Protocol.DEFAULT_QUOTA_WAIT_MILLIS);
     }
 
-    /** Makes one in four cancels a mass cancel, and all their ids generated ones, so that each has its session's sender id. */
+    /**
+     * Makes one in four cancels a mass cancel, and all their ids generated ones, so that each has its session's sender
+     * id.
+     */
     synchronized void enableFrequentMassCancels() {
         hasFrequentMassCancels = true;
     }

@@ -52,7 +52,10 @@ record SiteCommands(List<Session> operatorsBySite, RandomGenerator random) {
         }
     }
 
-    /** Returns empty if {@code command} fails. A command must be awaited, or it could run after a later one, so a site that is down gets only a query. */
+    /**
+     * Returns empty if {@code command} fails. A command must be awaited, or it could run after a later one, so a site
+     * that is down gets only a query.
+     */
     <T> Optional<T> runAtRandomSite(IntFunction<CompletableFuture<T>> command) {
         int site = random.nextInt(operatorsBySite.size());
         try {

@@ -18,7 +18,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
-/** An operator who reads the live or the complete trades of an instrument, and busts one of the latest at two random sites. */
+/**
+ * An operator who reads the live or the complete trades of an instrument, and busts one of the latest at two random
+ * sites.
+ */
 record TradeCycle(SiteCommands commands, Controls controls, List<Instrument> instruments) {
     private static final Duration STEP_INTERVAL = Duration.ofMillis(500);
     private static final Duration TIMEOUT = Duration.ofSeconds(2);

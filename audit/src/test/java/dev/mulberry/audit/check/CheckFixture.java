@@ -32,7 +32,10 @@ abstract class CheckFixture {
     final Order order = builder.sendOrder(SITE_B, 100);
     final Report fill = builder.addFill(SITE_B, order, soldOutPosting);
 
-    /** Parks a better offer at site a, waits until its links count as healthy, and then runs {@code action} once a second. */
+    /**
+     * Parks a better offer at site a, waits until its links count as healthy, and then runs {@code action} once a
+     * second.
+     */
     final void holdParkedOffer(int secondCount, Runnable action) {
         builder.shareOfSiteA = 5;
         builder.postedPrice--;

@@ -35,7 +35,10 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Puts the accounts and the instrument of a {@link RecordBuilder} under venue controls. Its methods take the value that decides a rule. */
+/**
+ * Puts the accounts and the instrument of a {@link RecordBuilder} under venue controls. Its methods take the value that
+ * decides a rule.
+ */
 final class ControlRecordBuilder {
     private static final long QUANTITY_OF_VALUE_1 = Prices.SCALE / PRICE;
 
@@ -51,7 +54,10 @@ final class ControlRecordBuilder {
         setRiskLimits(PRICE, 100);
     }
 
-    /** Gives the dealer the firm "Bank", which is also what the trader's fills then name unless {@code reportedFirm} differs. */
+    /**
+     * Gives the dealer the firm "Bank", which is also what the trader's fills then name unless {@code reportedFirm}
+     * differs.
+     */
     void setFirms(String traderFirm, String reportedFirm) {
         controls.firmsByAccountId().put(builder.dealer.accountId(), "Bank");
         controls.firmsByAccountId().put(builder.trader.accountId(), traderFirm);

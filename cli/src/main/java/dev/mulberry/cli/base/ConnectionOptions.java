@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The options that say where to connect and as whom. A secret is never an argument, because other users can list those. */
+/**
+ * The options that say where to connect and as whom. A secret is never an argument, because other users can list those.
+ */
 public final class ConnectionOptions {
     private static final String SECRET_VARIABLE = "MULBERRY_SECRET";
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(8);

@@ -14,7 +14,9 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Rows with named columns, printed as aligned text or as JSON Lines. An empty string is a value that does not apply. */
+/**
+ * Rows with named columns, printed as aligned text or as JSON Lines. An empty string is a value that does not apply.
+ */
 public final class Table {
     private static final String COLUMN_GAP = "  ";
 

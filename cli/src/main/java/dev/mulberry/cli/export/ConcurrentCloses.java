@@ -8,8 +8,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Remembers the postings that close while a tombstone for their id is pending. The tombstone's total covers the postings of that
- * id from all sites, including one whose close precedes it in the history but had not reached its site.
+ * Remembers the postings that close while a tombstone for their id is pending. The tombstone's total covers the
+ * postings of that id from all sites, including one whose close precedes it in the history but had not reached its
+ * site.
  */
 final class ConcurrentCloses {
     /** The position of an event in its origin log. */

@@ -50,7 +50,9 @@ final class CsvRowWriter implements RowWriter {
                             "note"))
             .toList();
 
-    /** A spreadsheet evaluates a cell that starts with one of these. The apostrophe is here to keep escaping reversible. */
+    /**
+     * A spreadsheet evaluates a cell that starts with one of these. The apostrophe is here to keep escaping reversible.
+     */
     private static final String ESCAPED_PREFIXES = "=+-@\t\r'";
 
     private static final ObjectMapper JSON = new ObjectMapper();

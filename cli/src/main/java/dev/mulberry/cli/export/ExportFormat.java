@@ -76,7 +76,10 @@ public enum ExportFormat {
         return createWriter(CsvRowWriter.HISTORY_COLUMNS);
     }
 
-    /** Passes rows to {@code handler} until it returns false, and adds the location to its {@link IllegalArgumentException}. */
+    /**
+     * Passes rows to {@code handler} until it returns false, and adds the location to its
+     * {@link IllegalArgumentException}.
+     */
     abstract void readRows(Path file, Predicate<ExportRow> handler) throws IOException;
 
     public static ExportFormat ofFile(Path file) {

@@ -25,7 +25,8 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
- * The output of {@code history export --follow} or {@code trades export --follow}, which holds each row once however the command is stopped.
+ * The output of {@code history export --follow} or {@code trades export --follow}, which holds each row once however
+ * the command is stopped.
  *
  * <p>A checkpoint beside it holds a token and the length of the synced rows that the token covers. A restart also keeps
  * the complete rows after that length, so a program that reads the growing file never sees a row twice.
@@ -216,7 +217,10 @@ public final class FollowedFile implements AutoCloseable {
         return length;
     }
 
-    /** Advances the token over the rows after {@code syncedLength}, and returns where they end. A crash can leave a partial row, and a power loss zeros. */
+    /**
+     * Advances the token over the rows after {@code syncedLength}, and returns where they end. A crash can leave a
+     * partial row, and a power loss zeros.
+     */
     private long readCompleteRows(long syncedLength) throws IOException {
         InputStream input = new BufferedInputStream(Channels.newInputStream(channel.position(syncedLength)));
         long length = syncedLength;

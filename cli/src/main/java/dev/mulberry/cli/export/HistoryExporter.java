@@ -29,8 +29,8 @@ public final class HistoryExporter {
     private static final int MAX_THREAD_COUNT = 8;
 
     /**
-     * Pages are formatted in parallel even within a shard, or the hot one would take the longest by far. A thread per core
-     * doubles the CPU time on a large host.
+     * Pages are formatted in parallel even within a shard, or the hot one would take the longest by far. A thread per
+     * core doubles the CPU time on a large host.
      */
     private static final int FORMATTER_THREAD_COUNT = 4;
 

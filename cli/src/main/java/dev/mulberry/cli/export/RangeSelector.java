@@ -61,8 +61,8 @@ public final class RangeSelector {
     }
 
     /**
-     * Returns {@code history} with a check of each read from the beginning, which would skip archived events. Retention can
-     * run at any time, and each replica at its own, so the check both precedes and follows the read.
+     * Returns {@code history} with a check of each read from the beginning, which would skip archived events. Retention
+     * can run at any time, and each replica at its own, so the check both precedes and follows the read.
      */
     public static Function<HistoryQuery, CompletableFuture<HistoryPage>> checkFirstPages(
             Function<HistoryQuery, CompletableFuture<HistoryPage>> history,

@@ -35,7 +35,9 @@ public record RowFormatter(List<String> symbols, List<String> accountNames) {
         }
     }
 
-    /** Formats times with a fixed width, which makes the order of the texts that of the times. Confined to one thread. */
+    /**
+     * Formats times with a fixed width, which makes the order of the texts that of the times. Confined to one thread.
+     */
     static final class TimeFormatter {
         private long second = Long.MIN_VALUE;
         private String secondText = "";

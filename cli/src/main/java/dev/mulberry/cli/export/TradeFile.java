@@ -44,7 +44,9 @@ public final class TradeFile {
         format = ExportFormat.ofFile(file);
     }
 
-    /** Creates the file from all trades of the reader, which is opened only if the file is new. Returns their number. */
+    /**
+     * Creates the file from all trades of the reader, which is opened only if the file is new. Returns their number.
+     */
     public long writeTrades(Supplier<TradeReader> readerSupplier) throws IOException, InterruptedException {
         NewFiles.writeFile(file, temporaryFile -> {
             TradeReader reader = readerSupplier.get();

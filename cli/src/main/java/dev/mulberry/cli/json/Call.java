@@ -9,7 +9,10 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The members of one input line. A member that is misspelt or has another type is an error, because a default could trade on other terms. */
+/**
+ * The members of one input line. A member that is misspelt or has another type is an error, because a default could
+ * trade on other terms.
+ */
 final class Call {
     private final JsonNode object;
     private final Set<String> readNames = new HashSet<>(Set.of("id"));
@@ -61,7 +64,10 @@ final class Call {
                         .asText());
     }
 
-    /** Returns the choice that the member names in any letter case or, if it is absent, {@code defaultValue} unless that is null. */
+    /**
+     * Returns the choice that the member names in any letter case or, if it is absent, {@code defaultValue} unless that
+     * is null.
+     */
     <T extends Enum<T>> T getChoice(String name, List<T> choices, @Nullable T defaultValue) {
         if (defaultValue != null && !hasMember(name)) {
             return defaultValue;

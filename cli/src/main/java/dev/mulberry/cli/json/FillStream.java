@@ -27,8 +27,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An account's fills in batches, each with the token that covers it. It has a session of its own, so that a slow reader pauses
- * only this stream and not the answers to requests.
+ * An account's fills in batches, each with the token that covers it. It has a session of its own, so that a slow reader
+ * pauses only this stream and not the answers to requests.
  */
 final class FillStream extends PolledStream implements SessionListener {
     static final int REPORT_WINDOW_BYTES = 1 << 20;

@@ -12,7 +12,10 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** A stream whose items the other process asks for one at a time, so that a slow reader needs no unbounded queue. State is confined to the session's event loop. */
+/**
+ * A stream whose items the other process asks for one at a time, so that a slow reader needs no unbounded queue. State
+ * is confined to the session's event loop.
+ */
 abstract class PolledStream {
     private record Read(CompletableFuture<JsonNode> result, Future<?> timer) {}
 

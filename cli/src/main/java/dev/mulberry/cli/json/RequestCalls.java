@@ -41,7 +41,10 @@ final class RequestCalls {
         this.session = session;
     }
 
-    /** Returns the members {@code request_id}, and {@code result} or {@code error}. It blocks only to look up a new symbol. */
+    /**
+     * Returns the members {@code request_id}, and {@code result} or {@code error}. It blocks only to look up a new
+     * symbol.
+     */
     CompletableFuture<ObjectNode> sendRequest(String method, Call call) {
         if (!call.getFlag("resend")) {
             return sendCopy(method, call, /* isResend= */ false);

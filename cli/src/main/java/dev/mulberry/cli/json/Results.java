@@ -23,7 +23,10 @@ import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 
-/** The JSON form of the library's values. A price is a string, so that no reader rounds it, and a value that does not apply is absent. */
+/**
+ * The JSON form of the library's values. A price is a string, so that no reader rounds it, and a value that does not
+ * apply is absent.
+ */
 final class Results {
     private Results() {}
 

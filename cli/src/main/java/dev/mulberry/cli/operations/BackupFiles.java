@@ -34,7 +34,10 @@ final class BackupFiles {
         return new BackupDirectory(new LocalFileSystem(directory));
     }
 
-    /** Keeps other writers out until the result is closed. Readers need no lock, because a complete increment never changes. */
+    /**
+     * Keeps other writers out until the result is closed. Readers need no lock, because a complete increment never
+     * changes.
+     */
     static Closeable lockBackup(Path directory) throws IOException {
         FileChannel channel = FileChannel.open(
                 directory.resolve(LOCK_FILE_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);

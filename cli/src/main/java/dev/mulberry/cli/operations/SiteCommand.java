@@ -16,7 +16,9 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Retires a lost site and admits its replacement. Each command is idempotent, so one that timed out can be repeated. */
+/**
+ * Retires a lost site and admits its replacement. Each command is idempotent, so one that timed out can be repeated.
+ */
 @Command(
         name = "site",
         description =
@@ -95,7 +97,9 @@ public final class SiteCommand {
                 description = "Retire the site although neither other site has the whole history.")
         private boolean acceptsHistoryLoss;
 
-        /** Both survivors have accepted the order, so an exit code of 1 would wrongly say that the site is not retired. */
+        /**
+         * Both survivors have accepted the order, so an exit code of 1 would wrongly say that the site is not retired.
+         */
         @Override
         void onTimeout(String progress) {
             printNote("Still waiting: " + progress);

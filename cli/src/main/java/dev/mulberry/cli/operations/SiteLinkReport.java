@@ -34,7 +34,9 @@ record SiteLinkReport(int shardCount, List<ClusterStatus.SiteRow> sites, List<Si
                         .toList());
     }
 
-    /** Returns the number of shards for which both other sites report a link to {@code site} that meets {@code filter}. */
+    /**
+     * Returns the number of shards for which both other sites report a link to {@code site} that meets {@code filter}.
+     */
     long countShards(int site, Predicate<SiteLinkStatus> filter) {
         Map<Integer, Set<Integer>> reportersByShard = links.stream()
                 .filter(link -> link.site() == site && filter.test(link))
@@ -45,7 +47,10 @@ record SiteLinkReport(int shardCount, List<ClusterStatus.SiteRow> sites, List<Si
                 .count();
     }
 
-    /** Returns whether, in every shard, another site finds {@code site} healthy. A contrary report may be the reporter's own fault. */
+    /**
+     * Returns whether, in every shard, another site finds {@code site} healthy. A contrary report may be the reporter's
+     * own fault.
+     */
     boolean isHealthy(int site) {
         return links.stream()
                         .filter(link -> link.site() == site && link.condition() == Condition.HEALTHY)

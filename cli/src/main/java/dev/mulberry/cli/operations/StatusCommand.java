@@ -117,7 +117,9 @@ public final class StatusCommand extends SessionCommand {
         return node.draining() ? "draining" : "ready";
     }
 
-    /** Returns how far the node's slowest replica is behind its group's leader. Nodes are sampled up to 250 ms apart. */
+    /**
+     * Returns how far the node's slowest replica is behind its group's leader. Nodes are sampled up to 250 ms apart.
+     */
     private static long findMaxLagEntries(NodeStatus node, ClusterStatus status) {
         Map<Integer, Long> leaderIndexByGroup = status.nodes().stream()
                 .filter(peer -> peer.node().charAt(0) == node.node().charAt(0))

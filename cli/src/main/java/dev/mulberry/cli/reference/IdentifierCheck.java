@@ -68,7 +68,10 @@ final class IdentifierCheck {
         }
     }
 
-    /** A CUSIP without its two leading zeros can have a SEDOL's check digit, and is then no evidence that SEDOLs are in use. */
+    /**
+     * A CUSIP without its two leading zeros can have a SEDOL's check digit, and is then no evidence that SEDOLs are in
+     * use.
+     */
     private List<String> listUnexplainedSymbols(Collection<String> symbols) {
         return symbols.stream()
                 .filter(symbol -> usedSchemes.stream()

@@ -31,7 +31,9 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The CSV files of instruments and accounts. A file is checked in full, with line numbers, before any of it is sent. */
+/**
+ * The CSV files of instruments and accounts. A file is checked in full, with line numbers, before any of it is sent.
+ */
 public final class ReferenceFiles {
     private static final String SYMBOL = "symbol";
     private static final List<String> SYMBOL_ALIASES = List.of("isin", "cusip");
@@ -54,7 +56,8 @@ public final class ReferenceFiles {
     private ReferenceFiles() {}
 
     /**
-     * An instrument is permanent, so a symbol that is probably a mistake is an error unless {@code acceptedSymbols} lists it.
+     * An instrument is permanent, so a symbol that is probably a mistake is an error unless {@code acceptedSymbols}
+     * lists it.
      *
      * @param existingSymbols the symbols that the venue has
      */

@@ -7,7 +7,9 @@ import java.math.MathContext;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Reads a tick size, as a decimal or a fraction. A rounded one, such as 0.003906 for 1/256, would refuse most prices. */
+/**
+ * Reads a tick size, as a decimal or a fraction. A rounded one, such as 0.003906 for 1/256, would refuse most prices.
+ */
 final class TickSizes {
     private static final Pattern FRACTION = Pattern.compile("(\\d{1,9}) ?/ ?([1-9]\\d{0,8})");
 

@@ -36,7 +36,9 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** A command that sends one request and prints its reports. It exits with 1 if the request is rejected or unresolved. */
+/**
+ * A command that sends one request and prints its reports. It exits with 1 if the request is rejected or unresolved.
+ */
 abstract class RequestCommand extends SessionCommand {
     /** Lets the local site answer even with {@code --wait 0}. */
     private static final int MIN_ANSWER_TIMEOUT_SECONDS = 2;

@@ -8,7 +8,10 @@ import java.util.List;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 
-/** A command that loads a CSV file of reference data. It checks the whole file against the venue before it sends any row. */
+/**
+ * A command that loads a CSV file of reference data. It checks the whole file against the venue before it sends any
+ * row.
+ */
 abstract class FileLoadCommand extends ChangeCommand {
     @Option(names = "--dry-run", description = "Check the file and list what would change, without changing it.")
     private boolean dryRun;

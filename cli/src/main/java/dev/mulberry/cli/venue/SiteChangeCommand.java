@@ -9,7 +9,9 @@ import java.util.stream.Collectors;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 
-/** A change that any site can commit by itself. It prints the command that gives the same change at a partitioned site. */
+/**
+ * A change that any site can commit by itself. It prints the command that gives the same change at a partitioned site.
+ */
 abstract class SiteChangeCommand extends ChangeCommand {
     private static final Pattern UNQUOTED_ARGUMENT = Pattern.compile("[A-Za-z0-9._:/@+,-]+");
 

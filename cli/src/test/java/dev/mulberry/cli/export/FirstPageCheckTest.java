@@ -18,7 +18,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FirstPageCheckTest {
     private volatile boolean archived;
 
-    /** The state changes with the read: retention runs just before it, or a replica that has not archived leads after it. */
+    /**
+     * The state changes with the read: retention runs just before it, or a replica that has not archived leads after
+     * it.
+     */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void exportFailsIfItsFirstPageMaySkipArchivedEvents(boolean archivedAtStart, @TempDir Path directory) {

@@ -56,8 +56,9 @@ public final class EventSubscription implements AutoCloseable {
 
     /**
      * Returns a future for the next batch. If it fails, times out or is cancelled, no event is lost and it can be
-     * requested again. It fails with {@code HISTORY_EXPIRED} if the next events are archived, and with a transient reason
-     * while a shard stays unreadable. After a {@code get} that timed out or was interrupted, it returns that future again.
+     * requested again. It fails with {@code HISTORY_EXPIRED} if the next events are archived, and with a transient
+     * reason while a shard stays unreadable. After a {@code get} that timed out or was interrupted, it returns that
+     * future again.
      */
     public CompletableFuture<HistoryBatch> nextBatch() {
         BatchFuture previous = lastBatch;

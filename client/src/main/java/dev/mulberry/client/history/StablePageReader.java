@@ -20,7 +20,10 @@ record StablePageReader(HistorySource source) {
                 .thenCompose(page -> limitToFrontier(query, page));
     }
 
-    /** A read from the beginning skips archived events, whereas the digest of the beginning fails with {@code HISTORY_EXPIRED}. */
+    /**
+     * A read from the beginning skips archived events, whereas the digest of the beginning fails with
+     * {@code HISTORY_EXPIRED}.
+     */
     private CompletableFuture<HistoryPage> requireFirstEvents(HistoryQuery query, HistoryPage page) {
         return query.after().equals(Cursor.START) && page.frontier() >= FIRST_TIMESTAMP
                 ? source.sendQuery(Queries.readDigest(query.shard(), FIRST_TIMESTAMP))
@@ -29,8 +32,9 @@ record StablePageReader(HistorySource source) {
     }
 
     /**
-     * The cursor of an account's page also passes other accounts' unstable events, which can be lost with their site. Only the
-     * page's own frontier limits it: a later one can lie in the log of that site's replacement, beyond every void position.
+     * The cursor of an account's page also passes other accounts' unstable events, which can be lost with their site.
+     * Only the page's own frontier limits it: a later one can lie in the log of that site's replacement, beyond every
+     * void position.
      */
     private CompletableFuture<HistoryPage> limitToFrontier(HistoryQuery query, HistoryPage page) {
         if (source.isOperator() || page.nextCursor().equals(query.after())) {

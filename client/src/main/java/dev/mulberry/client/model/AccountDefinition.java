@@ -9,8 +9,10 @@ import org.jspecify.annotations.Nullable;
  * @param secret used only if the account is new; may be empty otherwise
  * @param maxQuantity largest quantity of one order or posting: 0 for no limit, null to keep the current one
  * @param maxRequestsPerSecond largest request rate: 0 for no limit, null to keep the current one
- * @param suspendAfterMillis the suspension timeout of a posting that sets none: 0 for none, null to keep the current one
- * @param firm the firm of a trader or dealer, which is created with its first account and is then permanent; empty to keep the current one
+ * @param suspendAfterMillis the suspension timeout of a posting that sets none: 0 for none, null to keep the current
+ *     one
+ * @param firm the firm of a trader or dealer, which is created with its first account and is then permanent; empty to
+ *     keep the current one
  */
 public record AccountDefinition(
         String name,

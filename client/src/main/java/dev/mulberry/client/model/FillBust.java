@@ -5,8 +5,8 @@ import dev.mulberry.protocol.FillBustedDecoder;
 import dev.mulberry.protocol.Side;
 
 /**
- * An operator's annulment of a fill, as one of its parties sees it. The trade must not settle. Its quantity does not return to the
- * order or the posting, whose totals in later reports still include it.
+ * An operator's annulment of a fill, as one of its parties sees it. The trade must not settle. Its quantity does not
+ * return to the order or the posting, whose totals in later reports still include it.
  *
  * @param eventId the bust's own event
  * @param maker whether {@code requestId} names a posting

@@ -3,7 +3,10 @@ package dev.mulberry.client.model;
 import dev.mulberry.protocol.InstrumentRules;
 import org.jspecify.annotations.Nullable;
 
-/** An instrument to create, or whose {@link InstrumentRules} to update. A rule that is null keeps its value, and 0 removes it. */
+/**
+ * An instrument to create, or whose {@link InstrumentRules} to update. A rule that is null keeps its value, and 0
+ * removes it.
+ */
 public record InstrumentDefinition(
         String symbol,
         @Nullable Long tickSize,

@@ -7,7 +7,8 @@ import dev.mulberry.protocol.Protocol;
 /**
  * The account and the node of a successful logon.
  *
- * @param requestIdSlot the residue that the node suggests for request ids, or {@link #NO_REQUEST_ID_SLOT} from an earlier release
+ * @param requestIdSlot the residue that the node suggests for request ids, or {@link #NO_REQUEST_ID_SLOT} from an
+ *     earlier release
  */
 public record LogonDetails(
         int accountId, AccountRole role, int nodeId, int siteCount, int shardCount, int requestIdSlot) {

@@ -4,8 +4,8 @@ import dev.mulberry.protocol.Reason;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A failed logon or query, or a request whose outcome is unknown. It has no stack trace, which would show only the event
- * loop and would slow down a failover of many sessions.
+ * A failed logon or query, or a request whose outcome is unknown. It has no stack trace, which would show only the
+ * event loop and would slow down a failover of many sessions.
  */
 public final class MulberryException extends RuntimeException {
     private static final long serialVersionUID = 1L;

@@ -9,10 +9,11 @@ import java.time.Duration;
 import java.util.Objects;
 
 /**
- * A trader's limit order. {@link #buy} and {@link #sell} create an IOC order with the default quota wait and price protection.
+ * A trader's limit order. {@link #buy} and {@link #sell} create an IOC order with the default quota wait and price
+ * protection.
  *
- * @param replacedTimestamp the timestamp of the first report of a cancelled order that this one replaces, or 0. A mass cancel
- *     that would have ended that order rejects this one
+ * @param replacedTimestamp the timestamp of the first report of a cancelled order that this one replaces, or 0. A mass
+ *     cancel that would have ended that order rejects this one
  * @param clientReference recorded with the order. It is no argument of the request, so a resend may have another
  */
 public record Order(
@@ -146,8 +147,8 @@ public record Order(
     }
 
     /**
-     * Sets how many basis points worse than a price that is obtainable within the quota wait a fill may be, from 0 to {@link
-     * Protocol#NO_PRICE_PROTECTION_BPS}.
+     * Sets how many basis points worse than a price that is obtainable within the quota wait a fill may be, from 0 to
+     * {@link Protocol#NO_PRICE_PROTECTION_BPS}.
      */
     public Order withPriceProtectionBps(int newPriceProtectionBps) {
         return withOptions(minQuantity, timeInForce, quotaWaitMillis, newPriceProtectionBps);

@@ -7,8 +7,8 @@ import java.util.List;
 /**
  * What has happened to a request so far.
  *
- * @param type the type of its latest report; {@code REJECTED} also for a rejection that was not logged, and {@code
- *     CANCEL_PENDING} for an accepted mass cancel
+ * @param type the type of its latest report; {@code REJECTED} also for a rejection that was not logged, and
+ *     {@code CANCEL_PENDING} for an accepted mass cancel
  * @param detail the explanation of a rejection or of a repeated mass cancel, or empty
  */
 public record Outcome(Request request, ReportType type, Reason reason, String detail, List<Report> reports) {
@@ -29,7 +29,9 @@ public record Outcome(Request request, ReportType type, Reason reason, String de
         return reports.stream().filter(Report::isFill).toList();
     }
 
-    /** Returns what this request itself filled, which is 0 for a cancel. {@link Resolution} has the total of its target. */
+    /**
+     * Returns what this request itself filled, which is 0 for a cancel. {@link Resolution} has the total of its target.
+     */
     public long getFilledQuantity() {
         return getFills().stream().mapToLong(Report::quantity).sum();
     }

@@ -9,8 +9,8 @@ import java.util.Objects;
 /**
  * A dealer's firm offer or bid. Its {@code requestId} names the posting from then on.
  *
- * @param replacedRequestId a posting whose cancel was sent just before, or 0. If this one repeats its open terms, it keeps its
- *     time priority
+ * @param replacedRequestId a posting whose cancel was sent just before, or 0. If this one repeats its open terms, it
+ *     keeps its time priority
  * @param clientReference recorded with the posting. It is no argument of the request, so a resend may have another
  */
 public record Post(

@@ -37,7 +37,10 @@ public record ReportFilter(
         return new ReportFilter(account, firm, newInstrument);
     }
 
-    /** Returns whether {@code party} is a side of a trade that was asked for. The counterparty of a trader or dealer never is. */
+    /**
+     * Returns whether {@code party} is a side of a trade that was asked for. The counterparty of a trader or dealer
+     * never is.
+     */
     public boolean selectsParty(Party party) {
         return !party.account().isEmpty()
                 && (account.isEmpty() || account.equals(party.account()))

@@ -14,7 +14,10 @@ public sealed interface Request permits Post, Amend, Order, Cancel, MassCancel {
     @Nullable
     Instrument instrument();
 
-    /** Returns whether a report of {@code instrumentId} can answer this request. On another instrument its id is another request's. */
+    /**
+     * Returns whether a report of {@code instrumentId} can answer this request. On another instrument its id is another
+     * request's.
+     */
     default boolean coversInstrument(int instrumentId) {
         Instrument instrument = instrument();
         return instrument == null || instrument.id() == instrumentId;

@@ -5,7 +5,10 @@ import dev.mulberry.protocol.RiskRules;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** An update of an instrument's {@link RiskRules}, in their units. A rule that is null keeps its value, and 0 removes it. */
+/**
+ * An update of an instrument's {@link RiskRules}, in their units. A rule that is null keeps its value, and 0 removes
+ * it.
+ */
 public record RiskDefinition(
         @Nullable Long referencePrice,
         @Nullable Long priceBandPercent,

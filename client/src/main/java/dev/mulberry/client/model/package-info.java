@@ -1,4 +1,2 @@
-/**
- * Immutable requests and results. Prices are scaled {@code long} values; see {@link dev.mulberry.protocol.Prices}.
- */
+/** Immutable requests and results. Prices are scaled {@code long} values; see {@link dev.mulberry.protocol.Prices}. */
 package dev.mulberry.client.model;

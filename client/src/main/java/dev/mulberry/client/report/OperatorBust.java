@@ -8,7 +8,10 @@ import dev.mulberry.protocol.ClientReference;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
-/** An operator's bust of one fill. The venue ignores a copy whose fill is busted, so this repeats it until the bust is confirmed. */
+/**
+ * An operator's bust of one fill. The venue ignores a copy whose fill is busted, so this repeats it until the bust is
+ * confirmed.
+ */
 public final class OperatorBust {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -32,16 +35,16 @@ public final class OperatorBust {
     }
 
     /**
-     * Returns a future that completes once this site has committed a bust of the fill, which may be an earlier one. It fails with
-     * {@code UNKNOWN_TARGET} if this site has no such fill.
+     * Returns a future that completes once this site has committed a bust of the fill, which may be an earlier one. It
+     * fails with {@code UNKNOWN_TARGET} if this site has no such fill.
      */
     public CompletableFuture<BustStatus> getAcceptance() {
         return acceptance;
     }
 
     /**
-     * Returns a future that completes once a second site has the bust. Until then it is lost with this site, and must be repeated at
-     * another. Cancel the future to stop waiting; an accepted bust stays in force.
+     * Returns a future that completes once a second site has the bust. Until then it is lost with this site, and must
+     * be repeated at another. Cancel the future to stop waiting; an accepted bust stays in force.
      */
     public CompletableFuture<BustStatus> getConfirmation() {
         return confirmation;

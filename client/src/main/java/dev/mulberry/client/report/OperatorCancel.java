@@ -16,8 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * An operator's cancel of one posting or order of any account. The venue ignores a copy whose target is already cancelled, so this
- * repeats it until the target's state shows its effect.
+ * An operator's cancel of one posting or order of any account. The venue ignores a copy whose target is already
+ * cancelled, so this repeats it until the target's state shows its effect.
  */
 public final class OperatorCancel {
     private static final Duration ACCEPTANCE_POLL_INTERVAL = Duration.ofMillis(10);
@@ -53,16 +53,16 @@ public final class OperatorCancel {
     }
 
     /**
-     * Returns a future that completes once this site has committed the cancel, with the target as it was before. It fails with
-     * {@code UNKNOWN_TARGET} if this site knows no such open request.
+     * Returns a future that completes once this site has committed the cancel, with the target as it was before. It
+     * fails with {@code UNKNOWN_TARGET} if this site knows no such open request.
      */
     public CompletableFuture<List<OpenRequest>> getAcceptance() {
         return acceptance;
     }
 
     /**
-     * Returns a future that completes once no site can fill the target, which waits for the sites that are unreachable. Cancel
-     * it to stop waiting; an accepted cancel stays in force.
+     * Returns a future that completes once no site can fill the target, which waits for the sites that are unreachable.
+     * Cancel it to stop waiting; an accepted cancel stays in force.
      */
     public CompletableFuture<List<OpenRequest>> getCompletion() {
         return completion;

@@ -97,7 +97,10 @@ public final class Positions {
         this.grouping = grouping;
     }
 
-    /** Adds each side that the filter selects. Pass each trade once, as a complete or a live read does and a follower does not. */
+    /**
+     * Adds each side that the filter selects. Pass each trade once, as a complete or a live read does and a follower
+     * does not.
+     */
     public void addTrade(Trade trade) {
         if (trade.status() == TradeStatus.BUSTED) {
             Stream.of(trade.buyer(), trade.seller())

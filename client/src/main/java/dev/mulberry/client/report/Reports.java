@@ -32,8 +32,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
 /**
- * Reads trades and open requests from all shards of a session's site. An operator or viewer gets those of every account, and a
- * trader or dealer its own. Thread-safe. See docs/operating/reports.md.
+ * Reads trades and open requests from all shards of a session's site. An operator or viewer gets those of every
+ * account, and a trader or dealer its own. Thread-safe. See docs/operating/reports.md.
  */
 public final class Reports {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
@@ -54,7 +54,10 @@ public final class Reports {
         this.shardCount = shardCount;
     }
 
-    /** Lists the live postings and waiting orders of all sites. The list includes the effects of all reports that the session has received. */
+    /**
+     * Lists the live postings and waiting orders of all sites. The list includes the effects of all reports that the
+     * session has received.
+     */
     public CompletableFuture<OpenRequestList> listOpenRequests(ReportFilter filter) {
         return queryShards(
                         filter,
@@ -69,8 +72,9 @@ public final class Reports {
     }
 
     /**
-     * Opens every selected trade of every site up to the present. All are confirmed, and every site gives the same ones for a period
-     * that has ended. That takes a round trip to each site, so this fails with {@code NOT_CAUGHT_UP} if one stays unreachable for {@code timeout}.
+     * Opens every selected trade of every site up to the present. All are confirmed, and every site gives the same ones
+     * for a period that has ended. That takes a round trip to each site, so this fails with {@code NOT_CAUGHT_UP} if
+     * one stays unreachable for {@code timeout}.
      */
     public CompletableFuture<TradeReader> readCompleteTrades(TradeSelection selection, Duration timeout) {
         return probeShards(selection).thenCompose(probes -> {
@@ -89,7 +93,10 @@ public final class Reports {
         });
     }
 
-    /** Opens the selected trades that this site has now, without waiting for the others. Its own latest ones may be only accepted. */
+    /**
+     * Opens the selected trades that this site has now, without waiting for the others. Its own latest ones may be only
+     * accepted.
+     */
     public CompletableFuture<TradeReader> readLiveTrades(TradeSelection selection) {
         return probeShards(selection)
                 .thenCompose(probes -> joinAll(probes.stream()
@@ -120,9 +127,9 @@ public final class Reports {
     }
 
     /**
-     * Opens the selected trades that are stable now and follow {@code start}. To follow the trades, repeat it with each reader's
-     * end token, at any site: each trade is then delivered once, and those of an instrument in history order. A
-     * bust delivers its trade once more, as {@code BUSTED} and with the time of the bust.
+     * Opens the selected trades that are stable now and follow {@code start}. To follow the trades, repeat it with each
+     * reader's end token, at any site: each trade is then delivered once, and those of an instrument in history order.
+     * A bust delivers its trade once more, as {@code BUSTED} and with the time of the bust.
      */
     public CompletableFuture<TradeReader> readStableTrades(TradeSelection selection, EventToken start) {
         if (start.cursors().size() != shardCount) {
@@ -133,7 +140,10 @@ public final class Reports {
                 .thenApply(ends -> createStableReader(selection, start, ends, /* bustsAsRows= */ true));
     }
 
-    /** Fails with {@code INVALID_ARGUMENT} or {@code NOT_PERMITTED} if a read with {@code filter} would, once it has a trade to examine. */
+    /**
+     * Fails with {@code INVALID_ARGUMENT} or {@code NOT_PERMITTED} if a read with {@code filter} would, once it has a
+     * trade to examine.
+     */
     public CompletableFuture<Void> validateFilter(ReportFilter filter) {
         return probeFirstShard(filter).thenApply(probe -> null);
     }
@@ -143,23 +153,32 @@ public final class Reports {
         return probeFirstShard(filter).thenApply(probe -> Protocol.listSites(probe.unreachableSiteMask()));
     }
 
-    /** Returns the time zone of the venue's schedule, or UTC without one. It asks only a shard that {@code filter} selects. */
+    /**
+     * Returns the time zone of the venue's schedule, or UTC without one. It asks only a shard that {@code filter}
+     * selects.
+     */
     public CompletableFuture<ZoneId> readTimeZone(ReportFilter filter) {
         return probeFirstShard(filter).thenApply(probe -> ZoneId.of(probe.timeZoneId()));
     }
 
-    /** Cancels a posting or order of {@code account}, which gets reports with the request id 0. Only an operator may. */
+    /**
+     * Cancels a posting or order of {@code account}, which gets reports with the request id 0. Only an operator may.
+     */
     public OperatorCancel cancelForAccount(String account, Instrument instrument, long targetRequestId) {
         return OperatorCancel.start(source, account, instrument, targetRequestId);
     }
 
-    /** Annuls a trade, and tells both parties {@code reason}. It returns no quantity, and is safe to repeat at any site. Only an operator may. */
+    /**
+     * Annuls a trade, and tells both parties {@code reason}. It returns no quantity, and is safe to repeat at any site.
+     * Only an operator may.
+     */
     public OperatorBust bustFill(EventId fillId, String reason) {
         return OperatorBust.start(source, fillId, reason);
     }
 
     /**
-     * Reads this site's retained events of one request, in history order: its answers, amends, cancels, fills and busts.
+     * Reads this site's retained events of one request, in history order: its answers, amends, cancels, fills and
+     * busts.
      *
      * @param account the request's account, or empty for every account that the session may see
      */

@@ -17,8 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges the trades of a fixed range of every origin log, in order of time, shard and site. It holds at most two pages of
- * each log. Request one batch at a time; if that fails, nothing is lost and it can be requested again.
+ * Merges the trades of a fixed range of every origin log, in order of time, shard and site. It holds at most two pages
+ * of each log. Request one batch at a time; if that fails, nothing is lost and it can be requested again.
  */
 public final class TradeReader {
     private static final int MAX_BATCH_SIZE = 8192;
@@ -80,7 +80,10 @@ public final class TradeReader {
         return unreachableSites;
     }
 
-    /** Returns a new reader of this range's part in {@code shard}. Reading the shards in turn takes less memory than merging them. */
+    /**
+     * Returns a new reader of this range's part in {@code shard}. Reading the shards in turn takes less memory than
+     * merging them.
+     */
     public TradeReader selectShard(int shard) {
         List<Cursor> cursors = new ArrayList<>(startToken.cursors());
         cursors.set(shard, endToken.cursors().get(shard));

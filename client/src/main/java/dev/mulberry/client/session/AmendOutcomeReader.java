@@ -11,8 +11,8 @@ import java.util.function.Predicate;
 /**
  * Reads the status of each resent amend whose repeated answer is only {@code AMEND_PENDING}, one at a time.
  *
- * <p>A session that resumed from another site's token may have passed the final report, which its stream then skips. The status query
- * waits until the site has reached that token, so either it or the stream has the outcome.
+ * <p>A session that resumed from another site's token may have passed the final report, which its stream then skips.
+ * The status query waits until the site has reached that token, so either it or the stream has the outcome.
  */
 final class AmendOutcomeReader {
     private final ArrayDeque<Amend> amends = new ArrayDeque<>();

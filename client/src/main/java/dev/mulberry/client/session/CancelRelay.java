@@ -21,12 +21,13 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a copy of each cancel that the session's site leaves unanswered to another site, so that the sites which still trade stop
- * filling its target. The copies use a second session, which is open only while one awaits its acceptance. After a delay without
- * any, the third site gets a session too. The original stays pending, and its reports arrive on the first session.
+ * Sends a copy of each cancel that the session's site leaves unanswered to another site, so that the sites which still
+ * trade stop filling its target. The copies use a second session, which is open only while one awaits its acceptance.
+ * After a delay without any, the third site gets a session too. The original stays pending, and its reports arrive on
+ * the first session.
  *
- * <p>A session to a site that is only slow stays open. A replacement costs that site a handshake, a subscription and every copy
- * again, which sustains an overload. See journal/bugs/cancels/overload-sustains-itself.md.
+ * <p>A session to a site that is only slow stays open. A replacement costs that site a handshake, a subscription and
+ * every copy again, which sustains an overload. See journal/bugs/cancels/overload-sustains-itself.md.
  */
 final class CancelRelay {
     private record Timer(Request cancel, long deadlineNanos) {}
@@ -140,7 +141,9 @@ final class CancelRelay {
         return deadlineNanos;
     }
 
-    /** Sends every overdue cancel to the first site from {@link #nextSiteIndex} that has no session, if there is one. */
+    /**
+     * Sends every overdue cancel to the first site from {@link #nextSiteIndex} that has no session, if there is one.
+     */
     private void openNextSession() {
         for (int offset = 0; offset < otherSites.size(); offset++) {
             int siteIndex = (nextSiteIndex + offset) % otherSites.size();
@@ -178,7 +181,10 @@ final class CancelRelay {
             }
         }
 
-        /** Returns whether this session has dropped a copy, or may yet deliver a mass cancel that needs no relay any more. */
+        /**
+         * Returns whether this session has dropped a copy, or may yet deliver a mass cancel that needs no relay any
+         * more.
+         */
         boolean isStale() {
             return core.isClosed()
                     || hasRejection

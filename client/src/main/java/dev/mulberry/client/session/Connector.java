@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;
 
-/** Opens byte streams to the nodes of one site. Listeners are called on the session's thread, never from these methods. */
+/**
+ * Opens byte streams to the nodes of one site. Listeners are called on the session's thread, never from these methods.
+ */
 public interface Connector {
     int getNodeCount();
 
@@ -39,7 +41,9 @@ public interface Connector {
 
         void onBytes(DirectBuffer buffer, int offset, int length);
 
-        /** Reports that the connection ended or could not be made; an ordinary network failure is {@code UNAVAILABLE}. */
+        /**
+         * Reports that the connection ended or could not be made; an ordinary network failure is {@code UNAVAILABLE}.
+         */
         void onClosed(MulberryException cause);
     }
 }

@@ -27,10 +27,15 @@ final class Cursors {
 
     static final int POSITION_COUNT = Protocol.MAX_SHARD_COUNT * Protocol.MAX_SITE_COUNT * KIND_COUNT;
 
-    /** One bit per shard whose delivered positions are known. The stream of any other shard starts at {@link #startTimestamp}. */
+    /**
+     * One bit per shard whose delivered positions are known. The stream of any other shard starts at
+     * {@link #startTimestamp}.
+     */
     private long startedShardMask;
 
-    /** The reference time of the first subscription while a stream has yet to start, or {@link Protocol#NO_TIMESTAMP}. */
+    /**
+     * The reference time of the first subscription while a stream has yet to start, or {@link Protocol#NO_TIMESTAMP}.
+     */
     private long startTimestamp;
 
     private final long[] positions;

@@ -4,13 +4,14 @@ import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
 /**
- * How long a node may be silent before the session leaves it. Half of that time starts the probes, which add packets, and a
- * failover costs the site a report replay and a handshake. On a slow network both would feed the slowness that causes them.
+ * How long a node may be silent before the session leaves it. Half of that time starts the probes, which add packets,
+ * and a failover costs the site a report replay and a handshake. On a slow network both would feed the slowness that
+ * causes them.
  *
- * <p>The timeout is therefore the largest of the configured value, a multiple of the recent heartbeat round trips, and a
- * back-off after repeated failovers. The default outlasts one TCP retransmission, which takes 200 ms. One retransmitted
- * heartbeat or one failover does not raise it, so that a session on a lossy network still leaves a hung node promptly.
- * See journal/decisions/client-failover.md.
+ * <p>The timeout is therefore the largest of the configured value, a multiple of the recent heartbeat round trips, and
+ * a back-off after repeated failovers. The default outlasts one TCP retransmission, which takes 200 ms. One
+ * retransmitted heartbeat or one failover does not raise it, so that a session on a lossy network still leaves a hung
+ * node promptly. See journal/decisions/client-failover.md.
  */
 final class FailoverTimeout {
     private static final int ROUND_TRIP_FACTOR = 8;
@@ -67,7 +68,9 @@ final class FailoverTimeout {
         return nowNanos - lastFailoverNanos < backoffHoldNanos ? backoffTimeoutNanos : 0;
     }
 
-    /** The peak halves at the end of each hold period, so that the timeout never drops far below what the network needs. */
+    /**
+     * The peak halves at the end of each hold period, so that the timeout never drops far below what the network needs.
+     */
     private long getRoundTripTimeoutNanos(long nowNanos) {
         return peakTimeoutNanos >> Math.min((nowNanos - peakTimeNanos) / MIN_HOLD_NANOS, Long.SIZE - 1);
     }

@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One connection to one node: its logon, framing, heartbeats, and how long it has owed an answer.
  *
- * <p>A connection can stall in one direction. The node then reads no request, but still sends fills and confirmations. Such
- * input therefore ends a silence only while the answers are not overdue.
+ * <p>A connection can stall in one direction. The node then reads no request, but still sends fills and confirmations.
+ * Such input therefore ends a silence only while the answers are not overdue.
  */
 final class GatewayLink implements Connector.Listener, FrameReader.Handler {
     /** Receives the link's events. */
@@ -55,7 +55,10 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
 
     private static final long MIN_ANSWER_OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    /** The leaders start a cancel-on-disconnect timer when a node has been silent for 2 s, so the session must notice first. */
+    /**
+     * The leaders start a cancel-on-disconnect timer when a node has been silent for 2 s, so the session must notice
+     * first.
+     */
     private static final long MAX_IDLE_WITH_DISCONNECT_TIMER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** A busy link needs no heartbeat to stay alive, but its echoes keep the reference clock from drifting. */
@@ -174,8 +177,8 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
     }
 
     /**
-     * Starts to wait for the answer to a request. A session whose failover timeout is raised gives a listener that time to read
-     * its reports in any case, so {@code timeoutIncreaseNanos} is not waited for twice.
+     * Starts to wait for the answer to a request. A session whose failover timeout is raised gives a listener that time
+     * to read its reports in any case, so {@code timeoutIncreaseNanos} is not waited for twice.
      */
     void expectAnswer(long nowNanos, long timeoutIncreaseNanos) {
         if (waitingSinceNanos == NOT_WAITING) {

@@ -12,8 +12,8 @@ import java.util.List;
  */
 public record LeaderRoute(int addressIndex, long shardMask) {
     /**
-     * Returns routes that cover each shard exactly once, given the shards that each address claims to lead. Shards that no
-     * node or several claim, as during an election, go to one of the routes.
+     * Returns routes that cover each shard exactly once, given the shards that each address claims to lead. Shards that
+     * no node or several claim, as during an election, go to one of the routes.
      */
     public static List<LeaderRoute> partitionShards(List<Long> claimedMasks) {
         List<LeaderRoute> routes = new ArrayList<>();

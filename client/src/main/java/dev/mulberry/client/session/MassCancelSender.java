@@ -47,7 +47,9 @@ final class MassCancelSender {
             names.onRefused();
         }
 
-        /** Records the acceptance of the last copy, and returns whether the site has applied every name that it needs. */
+        /**
+         * Records the acceptance of the last copy, and returns whether the site has applied every name that it needs.
+         */
         boolean onAccepted() {
             return names.onAccepted() && !lacksNames;
         }
@@ -58,7 +60,9 @@ final class MassCancelSender {
     private final long senderId;
     private final UncertainRequests uncertainRequests;
 
-    /** The requests that the application may have sent before. A resent mass cancel may have run between their copies. */
+    /**
+     * The requests that the application may have sent before. A resent mass cancel may have run between their copies.
+     */
     private final UncertainRequests resentRequests;
 
     private final ResendDetector resendDetector;
@@ -84,7 +88,9 @@ final class MassCancelSender {
         return Objects.requireNonNull(massCancel.massCancelCopies);
     }
 
-    /** A shard ignores a sender's lower ids, so a mass cancel gets the sender id only if its id is the highest so far. */
+    /**
+     * A shard ignores a sender's lower ids, so a mass cancel gets the sender id only if its id is the highest so far.
+     */
     long chooseSenderId(MassCancel massCancel) {
         if (massCancel.requestId() <= highestMassCancelId) {
             return findAcceptedSenderId(massCancel);
@@ -149,7 +155,9 @@ final class MassCancelSender {
         }
     }
 
-    /** Has the mass cancels of this relay session name, at all sites, what {@code source} may still start at its own. */
+    /**
+     * Has the mass cancels of this relay session name, at all sites, what {@code source} may still start at its own.
+     */
     void addRemoteRequests(MassCancelSender source, List<PendingRequest> sourceRequests) {
         uncertainRequests.addAll(source.uncertainRequests);
         for (PendingRequest pending : sourceRequests) {
@@ -177,7 +185,10 @@ final class MassCancelSender {
         resentRequests.onSiteChanged();
     }
 
-    /** Writes the names of {@code massCancels} ahead of resent requests. Their copies follow later, and do not rely on these. */
+    /**
+     * Writes the names of {@code massCancels} ahead of resent requests. Their copies follow later, and do not rely on
+     * these.
+     */
     void writeEarlyNames(List<PendingRequest> massCancels, FrameWriter writer) {
         SentNames earlyNames = new SentNames();
         SentNames.Batch batch = new SentNames.Batch();

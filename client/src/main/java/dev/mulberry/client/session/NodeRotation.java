@@ -3,8 +3,8 @@ package dev.mulberry.client.session;
 import java.util.random.RandomGenerator;
 
 /**
- * The order in which one session tries the nodes of its site: its home, and then the others from a random one on. If all
- * sessions continued with the next address, a failed node's whole load would move to one other node.
+ * The order in which one session tries the nodes of its site: its home, and then the others from a random one on. If
+ * all sessions continued with the next address, a failed node's whole load would move to one other node.
  */
 final class NodeRotation {
     private final int nodeCount;

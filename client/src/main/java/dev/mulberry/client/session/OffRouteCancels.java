@@ -12,9 +12,9 @@ import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the cancels of instruments outside a session's {@link LeaderRoute}. The session gets no reports of those shards, so the cancels use a
- * second session of all shards, which is open until they are final. The session of the other route delivers the same reports as new
- * ones, so here they are repeated answers.
+ * Sends the cancels of instruments outside a session's {@link LeaderRoute}. The session gets no reports of those
+ * shards, so the cancels use a second session of all shards, which is open until they are final. The session of the
+ * other route delivers the same reports as new ones, so here they are repeated answers.
  */
 final class OffRouteCancels implements SessionListener {
     private final Map<Long, Cancel> openCancelsById = new HashMap<>();

@@ -44,8 +44,8 @@ final class PendingRequests {
     private boolean answered;
 
     /**
-     * False while no request is uncertain, delayed or under verification, so that a message need not read the collections
-     * of those. Each of them sets it when it gains an element.
+     * False while no request is uncertain, delayed or under verification, so that a message need not read the
+     * collections of those. Each of them sets it when it gains an element.
      */
     private boolean hasRecoveryState;
 
@@ -236,7 +236,9 @@ final class PendingRequests {
         tags.onStreamedReport(report);
     }
 
-    /** Records the acceptance of a cancel that has no event yet, and returns whether the listener has yet to hear of it. */
+    /**
+     * Records the acceptance of a cancel that has no event yet, and returns whether the listener has yet to hear of it.
+     */
     boolean onEarlyAcceptance(ExecutionReportDecoder report) {
         PendingRequest pending = matchReport(report.requestId(), report);
         recordStreamedReport(report.requestId(), report);
@@ -264,7 +266,10 @@ final class PendingRequests {
         return openRequests.findAmend(requestId);
     }
 
-    /** Ends the accepted cancel or open amend of which {@code report} is the final one, and returns whether there was one. */
+    /**
+     * Ends the accepted cancel or open amend of which {@code report} is the final one, and returns whether there was
+     * one.
+     */
     boolean endAcceptedRequest(ExecutionReportDecoder report) {
         Request cancel = findAcceptedCancel(report.requestId());
         Request request = cancel != null ? cancel : findOpenAmend(report.requestId());

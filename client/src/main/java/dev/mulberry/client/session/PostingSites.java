@@ -5,9 +5,15 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.agrona.collections.LongHashSet;
 
-/** Tells, in bounded memory, which posting ids of an account this process may have sent to more than one site. Thread-safe. */
+/**
+ * Tells, in bounded memory, which posting ids of an account this process may have sent to more than one site.
+ * Thread-safe.
+ */
 public final class PostingSites {
-    /** Holds the recent ids exactly, because the ids of concurrent sessions interleave, and only the range of the evicted ones. */
+    /**
+     * Holds the recent ids exactly, because the ids of concurrent sessions interleave, and only the range of the
+     * evicted ones.
+     */
     private static final class BoundedIdSet {
         private static final int GENERATION_SIZE = 65_536;
 

@@ -3,11 +3,15 @@ package dev.mulberry.client.session;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loads the objects of one session into the processor's cache. A message reaches each through the one before, so with thousands of
- * sessions it waits for their cache misses one after another. Loads through an array are independent, and overlap.
+ * Loads the objects of one session into the processor's cache. A message reaches each through the one before, so with
+ * thousands of sessions it waits for their cache misses one after another. Loads through an array are independent, and
+ * overlap.
  */
 public final class Prefetcher {
-    /** A confirmation reads only this many of the objects, which come first. A request's first answer finds the rest still cached. */
+    /**
+     * A confirmation reads only this many of the objects, which come first. A request's first answer finds the rest
+     * still cached.
+     */
     static final int INPUT_OBJECT_COUNT = 13;
 
     static final int CAPACITY = 22;

@@ -29,7 +29,10 @@ public abstract class Query<T> {
     /** Consumes one message of the answer, and completes the result after the last. */
     abstract void onAnswer(Frame frame, Cursors cursors);
 
-    /** The cut-offs precede {@code HISTORY_LOST} and correct the session's cursor. A second one concerns the query's own arguments. */
+    /**
+     * The cut-offs precede {@code HISTORY_LOST} and correct the session's cursor. A second one concerns the query's own
+     * arguments.
+     */
     boolean isRetryable(Reason reason) {
         return reason == Reason.UNAVAILABLE
                 || (reason == Reason.HISTORY_LOST && (lastRejection == null || lastRejection.getReason() != reason));

@@ -14,8 +14,8 @@ public final class ReferenceClock {
     private static final long MAX_WALL_ERROR_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
 
     /**
-     * The offset of reference time lies between these, which differ by the shortest round trip that was sampled. A reader may
-     * see them from two consecutive samples, each of which is a bound.
+     * The offset of reference time lies between these, which differ by the shortest round trip that was sampled. A
+     * reader may see them from two consecutive samples, each of which is a bound.
      */
     private volatile long minOffsetNanos = NO_SAMPLE;
 
@@ -36,14 +36,16 @@ public final class ReferenceClock {
         minOffsetNanos = isFirst ? minNanos : clampValue(minOffsetNanos, minNanos, maxNanos);
     }
 
-    /** Returns the earliest reference time at {@code monotonicNanos}, or {@link Protocol#NO_TIMESTAMP} without a sample. */
+    /**
+     * Returns the earliest reference time at {@code monotonicNanos}, or {@link Protocol#NO_TIMESTAMP} without a sample.
+     */
     public long getTimestampAt(long monotonicNanos) {
         return minOffsetNanos == NO_SAMPLE ? Protocol.NO_TIMESTAMP : monotonicNanos + minOffsetNanos;
     }
 
     /**
-     * Returns the time nearest to {@code wallMicros} that may be within 500 ms of reference time. A correct wall clock is
-     * kept, because it orders the processes of one host exactly.
+     * Returns the time nearest to {@code wallMicros} that may be within 500 ms of reference time. A correct wall clock
+     * is kept, because it orders the processes of one host exactly.
      */
     public long correctWallMicros(long wallMicros, long monotonicNanos) {
         if (minOffsetNanos == NO_SAMPLE) {

@@ -18,10 +18,12 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the venue whether a refused request has run before. Only the venue knows that of an id that another process may have sent.
+ * Asks the venue whether a refused request has run before. Only the venue knows that of an id that another process may
+ * have sent.
  *
- * <p>One query runs at a time, and shards take turns. Its answer also clears the ids above the account's highest among the refusals that
- * preceded it. Another process may have sent the id of a later one since, which only its report shows, and reports can lag.
+ * <p>One query runs at a time, and shards take turns. Its answer also clears the ids above the account's highest among
+ * the refusals that preceded it. Another process may have sent the id of a later one since, which only its report
+ * shows, and reports can lag.
  */
 final class RefusalVerifier {
     private static final int MAX_REFUSAL_COUNT = 65_536;

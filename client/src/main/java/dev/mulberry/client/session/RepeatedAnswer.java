@@ -4,8 +4,8 @@ import dev.mulberry.protocol.ExecutionReportDecoder;
 import dev.mulberry.protocol.ReportType;
 
 /**
- * How much of its earlier answer a resent request has received. The node repeats the reports that the stream has passed, and the
- * stream delivers the others. Either part can arrive first.
+ * How much of its earlier answer a resent request has received. The node repeats the reports that the stream has
+ * passed, and the stream delivers the others. Either part can arrive first.
  */
 final class RepeatedAnswer {
     private final boolean isOrder;
@@ -23,7 +23,9 @@ final class RepeatedAnswer {
         this.isOrder = isOrder;
     }
 
-    /** Returns whether the outcome of an order needs a report that precedes {@code report}: a fill, or {@code RESTING}. */
+    /**
+     * Returns whether the outcome of an order needs a report that precedes {@code report}: a fill, or {@code RESTING}.
+     */
     static boolean needsEarlierReports(ExecutionReportDecoder report) {
         return getPreviousFilledQuantity(report) > 0 || isFillOfWaitingOrder(report);
     }
@@ -52,7 +54,9 @@ final class RepeatedAnswer {
         return true;
     }
 
-    /** Returns whether the repeated part has reached the streamed part, so that the stream delivers all that remains. */
+    /**
+     * Returns whether the repeated part has reached the streamed part, so that the stream delivers all that remains.
+     */
     boolean isComplete() {
         return hasStreamedReport()
                 && filledQuantity >= requiredFilledQuantity

@@ -12,15 +12,15 @@ import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.Side;
 
 /**
- * Decides whether a report answers a request. A session receives the reports of its whole account, and another process can have
- * used the same id, so the report must also agree with the request's type, arguments and site.
+ * Decides whether a report answers a request. A session receives the reports of its whole account, and another process
+ * can have used the same id, so the report must also agree with the request's type, arguments and site.
  */
 public final class ReportMatcher {
     private ReportMatcher() {}
 
     /**
-     * Returns whether {@code report} is an answer to {@code request}, which was sent to {@code site}. Returns false for a mass
-     * cancel, because one shard's report says nothing of the other shards.
+     * Returns whether {@code report} is an answer to {@code request}, which was sent to {@code site}. Returns false for
+     * a mass cancel, because one shard's report says nothing of the other shards.
      */
     public static boolean answersRequest(ExecutionReportDecoder report, Request request, int site) {
         boolean namesTarget = request instanceof Order && report.reportType() == ReportType.CANCELLED;
@@ -69,7 +69,10 @@ public final class ReportMatcher {
         };
     }
 
-    /** A reduction can end above its quantity because of fills, and at the price of an amend that ran while it was pending. */
+    /**
+     * A reduction can end above its quantity because of fills, and at the price of an amend that ran while it was
+     * pending.
+     */
     private static boolean matchesAmend(ExecutionReportDecoder report, Amend amend) {
         return switch (report.reportType()) {
             case AMEND_PENDING, AMENDED ->

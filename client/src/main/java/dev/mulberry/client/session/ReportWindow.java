@@ -4,10 +4,12 @@ import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.LimitReportsEncoder;
 
 /**
- * Flow control of the report stream: the node may send reports up to one window beyond what the active link has received.
+ * Flow control of the report stream: the node may send reports up to one window beyond what the active link has
+ * received.
  *
- * <p>A pause stops moving the window and keeps reading the socket. Leaving the socket unread instead would hold back query
- * answers, which a listener may need to finish its reports, and the heartbeats that tell a paused node from a healthy one.
+ * <p>A pause stops moving the window and keeps reading the socket. Leaving the socket unread instead would hold back
+ * query answers, which a listener may need to finish its reports, and the heartbeats that tell a paused node from a
+ * healthy one.
  */
 final class ReportWindow {
     static final int UNLIMITED = 0;

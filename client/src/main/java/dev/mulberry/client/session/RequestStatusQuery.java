@@ -21,7 +21,10 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
-/** Reads a request's reports from {@code minTimestamp} on. Fails with {@code HISTORY_EXPIRED} if retention may hide its outcome. */
+/**
+ * Reads a request's reports from {@code minTimestamp} on. Fails with {@code HISTORY_EXPIRED} if retention may hide its
+ * outcome.
+ */
 final class RequestStatusQuery extends ShardQuery<List<Report>> {
     /** Another site's final report of a cancel or an amend can be stamped this long before the request's acceptance. */
     private static final long MAX_CLOCK_DIFFERENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -81,7 +84,10 @@ final class RequestStatusQuery extends ShardQuery<List<Report>> {
         }
     }
 
-    /** Each report of an order states its total. A posting's fills do not, so all of them or a cancel's total must be retained. */
+    /**
+     * Each report of an order states its total. A posting's fills do not, so all of them or a cancel's total must be
+     * retained.
+     */
     private boolean hasOutcome(long archivedTimestamp) {
         return reports.stream()
                 .anyMatch(report -> report.requestId() != requestId

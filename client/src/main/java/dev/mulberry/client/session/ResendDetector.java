@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides, in constant memory, whether the application may have sent a request id before. A false positive only turns an unlogged
- * rejection into {@code OUTCOME_UNKNOWN}.
+ * Decides, in constant memory, whether the application may have sent a request id before. A false positive only turns
+ * an unlogged rejection into {@code OUTCOME_UNKNOWN}.
  */
 final class ResendDetector {
     /** Lets concurrent senders, and the retry of a rejected request, use ids slightly out of order. */
@@ -94,7 +94,10 @@ final class ResendDetector {
         return Arrays.stream(recentIds).anyMatch(recentId -> recentId == requestId);
     }
 
-    /** An id from the clock tells its own age. Others do not, but a restarted application resends right after it resumes. */
+    /**
+     * An id from the clock tells its own age. Others do not, but a restarted application resends right after it
+     * resumes.
+     */
     boolean mayBeFromEarlierSession(long requestId, long submissionNanos) {
         boolean isClockId = startClockId > 0 && Math.abs(requestId - startClockId) < MAX_CLOCK_ID_AGE_MICROS;
         return isClockId ? requestId <= startClockId : submissionNanos < recoveryEndNanos;

@@ -106,8 +106,8 @@ public final class ResumeToken {
     }
 
     /**
-     * Returns a token that replays the whole history of each shard whose stream had not started when this one was taken.
-     * Use it if the token precedes the first logon, and requests were sent after it was stored.
+     * Returns a token that replays the whole history of each shard whose stream had not started when this one was
+     * taken. Use it if the token precedes the first logon, and requests were sent after it was stored.
      */
     public ResumeToken withUnstartedShardsReplayed() {
         return new ResumeToken(
@@ -115,19 +115,24 @@ public final class ResumeToken {
     }
 
     /**
-     * Returns a token whose session also learns whether {@code eventIds} are confirmed or lost with their site. Use it if
-     * reports were acted on after the token was stored, and pass the newest of each shard and origin.
+     * Returns a token whose session also learns whether {@code eventIds} are confirmed or lost with their site. Use it
+     * if reports were acted on after the token was stored, and pass the newest of each shard and origin.
      */
     public ResumeToken withUnconfirmedEvents(Collection<EventId> eventIds) {
         return withEvents(eventIds, (cursors, id) -> cursors.addUnconfirmed(id.shard(), id.origin(), id.position()));
     }
 
-    /** Returns a token whose session reads nothing older than {@code eventIds}, which were acted on after it was stored. */
+    /**
+     * Returns a token whose session reads nothing older than {@code eventIds}, which were acted on after it was stored.
+     */
     public ResumeToken withSeenEvents(Collection<EventId> eventIds) {
         return withEvents(eventIds, (cursors, id) -> cursors.advanceSeen(id.shard(), id.origin(), id.position()));
     }
 
-    /** Returns a token that delivers the reports from {@code eventIds} on again. Use it to store a token ahead of its reports. */
+    /**
+     * Returns a token that delivers the reports from {@code eventIds} on again. Use it to store a token ahead of its
+     * reports.
+     */
     public ResumeToken withUndeliveredEvents(Collection<EventId> eventIds) {
         return withEvents(eventIds, Cursors::rewindDeliveredBefore);
     }

@@ -10,9 +10,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The requests that mass cancels have named on one connection. Each is named once for the mass cancels of one scope, whose
- * answers normally arrive in order. A node reports a refused name only to the copy that it preceded, so the acceptance
- * of a copy that omitted a name counts only after the acceptance of the copy that wrote it.
+ * The requests that mass cancels have named on one connection. Each is named once for the mass cancels of one scope,
+ * whose answers normally arrive in order. A node reports a refused name only to the copy that it preceded, so the
+ * acceptance of a copy that omitted a name counts only after the acceptance of the copy that wrote it.
  */
 final class SentNames {
     private enum State {
@@ -69,7 +69,9 @@ final class SentNames {
         }
     }
 
-    /** Bounds the memory by the {@code targetCount} requests that still need names. A forgotten name is written again. */
+    /**
+     * Bounds the memory by the {@code targetCount} requests that still need names. A forgotten name is written again.
+     */
     void limitSize(int targetCount) {
         if (batchesByName.size() > (long) MAX_NAMES_PER_TARGET * targetCount) {
             clear();

@@ -54,7 +54,8 @@ import org.jspecify.annotations.Nullable;
  * resumes the report stream from its cursors, and resends what is unanswered.
  *
  * <p>One thread makes all calls, the {@link Connector.Listener} calls included. After each batch of calls, and at the
- * deadline that it returns, that thread calls {@link #poll}, which is the only method that writes requests to a connection.
+ * deadline that it returns, that thread calls {@link #poll}, which is the only method that writes requests to a
+ * connection.
  */
 public final class SessionCore {
     private static final String CLOSED_DETAIL = "the session is closed";
@@ -145,7 +146,9 @@ public final class SessionCore {
         this.links = new SiteLinks(connector, options, codecs, nanoClock, referenceClock, random, new LinkHandler());
     }
 
-    /** States that ids from the wall clock in microseconds, up to {@code requestId}, were generated before this session. */
+    /**
+     * States that ids from the wall clock in microseconds, up to {@code requestId}, were generated before this session.
+     */
     public void setStartClockId(long requestId) {
         requests.getResendDetector().setStartClockId(requestId);
     }
@@ -170,7 +173,9 @@ public final class SessionCore {
         return requests.getSenderTag();
     }
 
-    /** Returns that tag if this session sent {@code requestId} with it and got no answer of its own, and otherwise 0. */
+    /**
+     * Returns that tag if this session sent {@code requestId} with it and got no answer of its own, and otherwise 0.
+     */
     public int findUnansweredTag(long requestId) {
         return requests.findUnansweredTag(requestId);
     }
@@ -249,9 +254,8 @@ public final class SessionCore {
     }
 
     /**
-     * Continues the session at another site. Queries, and cancels that are not final, follow it.
-     * Other unanswered requests end as {@code
-     * OUTCOME_UNKNOWN}, because the new site cannot tell whether the old one executed them.
+     * Continues the session at another site. Queries, and cancels that are not final, follow it. Other unanswered
+     * requests end as {@code OUTCOME_UNKNOWN}, because the new site cannot tell whether the old one executed them.
      */
     public void moveToSite(Connector connector, MovePolicy policy) {
         if (closed) {
@@ -360,7 +364,10 @@ public final class SessionCore {
         return route != null && instrument != null && !route.hasShard(instrument.shard());
     }
 
-    /** If the cancel is still open, the stream passed its final report before this copy was sent, and only history has it. */
+    /**
+     * If the cancel is still open, the stream passed its final report before this copy was sent, and only history has
+     * it.
+     */
     private void onCancelEnded(CancelEndedDecoder ended) {
         Cancel cancel = requests.findAcceptedCancel(ended.requestId());
         if (cancel != null && cancel.coversInstrument(ended.instrumentId())) {

@@ -27,8 +27,8 @@ public interface SessionListener {
     }
 
     /**
-     * Repeats the earlier answer to a request id that was used before, such as by a previous run of the application. The
-     * report is not new: do not book its fill again.
+     * Repeats the earlier answer to a request id that was used before, such as by a previous run of the application.
+     * The report is not new: do not book its fill again.
      */
     default void onRepeatedAnswer(Report report) {}
 
@@ -38,19 +38,21 @@ public interface SessionListener {
     }
 
     /**
-     * Reports that an operator has annulled a fill, which may precede the session. Two sites can each bust one fill in a partition. A
-     * session reports that once, but one that resumes from a token may report it again, so book it by {@code fillId}. A drop copy gets
-     * the trader's side.
+     * Reports that an operator has annulled a fill, which may precede the session. Two sites can each bust one fill in
+     * a partition. A session reports that once, but one that resumes from a token may report it again, so book it by
+     * {@code fillId}. A drop copy gets the trader's side.
      */
     default void onFillBusted(FillBust bust) {}
 
-    /** Reports that every fill received from this origin log, up to {@code position}, now survives the loss of a site. */
+    /**
+     * Reports that every fill received from this origin log, up to {@code position}, now survives the loss of a site.
+     */
     default void onConfirmed(int shard, int origin, long position) {}
 
     /**
-     * Reports that the session gave up on {@code request} without a report. With {@code OUTCOME_UNKNOWN} it may have been
-     * executed, in which case its reports still arrive; with any other reason it changed nothing. That includes an order
-     * whose reports were all lost with its site, for which the reason is {@code HISTORY_LOST}.
+     * Reports that the session gave up on {@code request} without a report. With {@code OUTCOME_UNKNOWN} it may have
+     * been executed, in which case its reports still arrive; with any other reason it changed nothing. That includes an
+     * order whose reports were all lost with its site, for which the reason is {@code HISTORY_LOST}.
      */
     default void onRejected(Request request, Reason reason, String detail) {}
 
@@ -67,23 +69,26 @@ public interface SessionListener {
     }
 
     /**
-     * Reports that {@code site} has accepted a copy of a cancel or mass cancel that the session's own site has not answered. Its
-     * reports follow once the session's site works again, or after a move.
+     * Reports that {@code site} has accepted a copy of a cancel or mass cancel that the session's own site has not
+     * answered. Its reports follow once the session's site works again, or after a move.
      */
     default void onCancelRelayed(Request cancel, int site) {}
 
     /**
-     * Reports that the session closed while it repeated a cancel or mass cancel that a site had accepted. If that site was lost before
-     * it shipped the cancel, the targets still trade, so repeat the cancel in the next session.
+     * Reports that the session closed while it repeated a cancel or mass cancel that a site had accepted. If that site
+     * was lost before it shipped the cancel, the targets still trade, so repeat the cancel in the next session.
      */
     default void onCancelRepeatAbandoned(Request cancel) {}
 
-    /** Reports that a site was retired: its events in this shard and incarnation after {@code lastSurvivor} are void. */
+    /**
+     * Reports that a site was retired: its events in this shard and incarnation after {@code lastSurvivor} are void.
+     */
     default void onHistoryLost(EventId lastSurvivor) {}
 
     /**
-     * Tells a dealer that the session's site has lost contact with {@code site}, or has regained it and caught up. In between,
-     * {@code site} may fill at prices that were amended since, and postings that were cancelled, until they are suspended.
+     * Tells a dealer that the session's site has lost contact with {@code site}, or has regained it and caught up. In
+     * between, {@code site} may fill at prices that were amended since, and postings that were cancelled, until they
+     * are suspended.
      */
     default void onSiteReachabilityChanged(int site, boolean reachable) {}
 

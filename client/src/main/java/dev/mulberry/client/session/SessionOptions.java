@@ -51,16 +51,19 @@ public final class SessionOptions {
         return copyWith(copy -> copy.resumeToken = token);
     }
 
-    /** Sets whether to keep an idle connection to a second node, which saves a TLS handshake in a failover. Default: true. */
+    /**
+     * Sets whether to keep an idle connection to a second node, which saves a TLS handshake in a failover. Default:
+     * true.
+     */
     public SessionOptions withStandbyConnection(boolean enabled) {
         return copyWith(copy -> copy.standbyConnection = enabled);
     }
 
     /**
-     * Limits the session to the requests and reports of the shards of {@code route}, and connects it to their leader. An
-     * account with a session for every route saves one network round trip per request. Off by default, because connections
-     * multiply by the number of nodes and a route does not follow its leaders. Use it for a few accounts on a slow network;
-     * see journal/decisions/direct-to-leader.md.
+     * Limits the session to the requests and reports of the shards of {@code route}, and connects it to their leader.
+     * An account with a session for every route saves one network round trip per request. Off by default, because
+     * connections multiply by the number of nodes and a route does not follow its leaders. Use it for a few accounts on
+     * a slow network; see journal/decisions/direct-to-leader.md.
      */
     public SessionOptions withLeaderRoute(LeaderRoute route) {
         return copyWith(copy -> copy.leaderRoute = route);
@@ -72,8 +75,8 @@ public final class SessionOptions {
     }
 
     /**
-     * Sets how long a node that owes an answer may be silent. The default, 260 ms, outlasts one TCP retransmission.
-     * The session raises it by itself while nodes answer slowly.
+     * Sets how long a node that owes an answer may be silent. The default, 260 ms, outlasts one TCP retransmission. The
+     * session raises it by itself while nodes answer slowly.
      */
     public SessionOptions withFailoverTimeout(Duration timeout) {
         return copyWith(copy -> copy.failoverTimeout = requireMillis("failoverTimeout", timeout));
@@ -95,7 +98,10 @@ public final class SessionOptions {
                 copy -> copy.cancelRelayDelay = delay.isZero() ? delay : requireMillis("cancelRelayDelay", delay));
     }
 
-    /** Sets the number of unanswered requests at which more are {@code OVERLOADED}; for cancels twice that, and at least 131,072. Default: 65,536. */
+    /**
+     * Sets the number of unanswered requests at which more are {@code OVERLOADED}; for cancels twice that, and at least
+     * 131,072. Default: 65,536.
+     */
     public SessionOptions withMaxPendingRequests(int count) {
         if (count < 1) {
             throw new IllegalArgumentException("maxPendingRequests must be positive: " + count);
@@ -104,8 +110,9 @@ public final class SessionOptions {
     }
 
     /**
-     * Lets the node send at most {@code windowBytes} of reports ahead, which enables {@code Session.setReportsPaused}. A
-     * listener that queues reports for another thread needs this to bound its queue. Default: only TCP slows the stream.
+     * Lets the node send at most {@code windowBytes} of reports ahead, which enables {@code Session.setReportsPaused}.
+     * A listener that queues reports for another thread needs this to bound its queue. Default: only TCP slows the
+     * stream.
      */
     public SessionOptions withReportWindow(int windowBytes) {
         if (windowBytes < 1) {

@@ -28,7 +28,10 @@ abstract class ShardQuery<T> extends Query<T> {
         writer.endFrame(encodeMessage(queryId, required, writer));
     }
 
-    /** Makes the site also wait for the events that the report stream has passed, which a token of another site can exceed. */
+    /**
+     * Makes the site also wait for the events that the report stream has passed, which a token of another site can
+     * exceed.
+     */
     final void awaitStream() {
         awaitsStream = true;
     }

@@ -14,17 +14,17 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a session connected to one site through an <em>active</em> link, which carries all traffic, and a <em>spare</em>
- * link to another node.
+ * Keeps a session connected to one site through an <em>active</em> link, which carries all traffic, and a
+ * <em>spare</em> link to another node.
  *
  * <p>A failed node moves a thousand sessions at once. A spare that is already logged on makes that move one message
  * instead of a TLS handshake, and its replacement is opened seconds later at a random time.
  *
- * <p>Silence alone does not end the active link: the session moves only once the spare has answered during that silence.
- * A stall of the client itself, or of the whole site, therefore causes no reconnections.
+ * <p>Silence alone does not end the active link: the session moves only once the spare has answered during that
+ * silence. A stall of the client itself, or of the whole site, therefore causes no reconnections.
  *
- * <p>A session returns to its first node, its <em>home</em>, once that is ready again. Otherwise every restart would leave one
- * gateway empty.
+ * <p>A session returns to its first node, its <em>home</em>, once that is ready again. Otherwise every restart would
+ * leave one gateway empty.
  */
 final class SiteLinks implements GatewayLink.Owner {
     /** Receives the events of the active link. */
@@ -48,10 +48,16 @@ final class SiteLinks implements GatewayLink.Owner {
     /** If both links raced for the first logon, the node with the fastest handshakes would get most of the sessions. */
     private static final long FIRST_LOGON_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    /** A spare that is silent for this long, while the primary is too, gives way to another node. Shorter pauses cost no handshake. */
+    /**
+     * A spare that is silent for this long, while the primary is too, gives way to another node. Shorter pauses cost no
+     * handshake.
+     */
     private static final long SILENT_SPARE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-    /** Shortens that timeout while a cancel waits for a logon, which may already have taken {@link #FIRST_LOGON_TIMEOUT_NANOS}. */
+    /**
+     * Shortens that timeout while a cancel waits for a logon, which may already have taken
+     * {@link #FIRST_LOGON_TIMEOUT_NANOS}.
+     */
     private static final int CANCEL_LOGON_TIMEOUT_DIVISOR = 3;
 
     /** One node's refusal may come from its own stale data or bad certificate, so this many nodes must agree. */

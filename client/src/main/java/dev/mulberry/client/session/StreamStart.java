@@ -6,8 +6,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Tells when every report stream of a session has a start, which a stream without a cursor gets from its shard's leader.
- * Until then the cursors hold the time of the first subscription, from which a late stream is replayed.
+ * Tells when every report stream of a session has a start, which a stream without a cursor gets from its shard's
+ * leader. Until then the cursors hold the time of the first subscription, from which a late stream is replayed.
  */
 public final class StreamStart {
     /** A shard without a leader must not keep a new session from the other shards. */

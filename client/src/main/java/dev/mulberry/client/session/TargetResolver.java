@@ -18,9 +18,10 @@ import java.util.function.Function;
 import java.util.function.LongPredicate;
 
 /**
- * Reads what the target of a final cancel did. A search takes time in proportion to the account's events on the instrument, and
- * most targets are recent. So if this process generated the target's id, and sent a posting to one site only, the search covers
- * growing periods before the cancel until it finds the first report. Any other target may have run elsewhere at any earlier time.
+ * Reads what the target of a final cancel did. A search takes time in proportion to the account's events on the
+ * instrument, and most targets are recent. So if this process generated the target's id, and sent a posting to one site
+ * only, the search covers growing periods before the cancel until it finds the first report. Any other target may have
+ * run elsewhere at any earlier time.
  */
 public final class TargetResolver {
     private static final List<Duration> SEARCH_PERIODS =
@@ -118,7 +119,9 @@ public final class TargetResolver {
                 new RequestStatusQuery(cancel.instrument(), cancel.targetRequestId(), minTimestamp, this::recordTag));
     }
 
-    /** Returns the timestamp at which the id was generated at the earliest. Another process may have resent it since. */
+    /**
+     * Returns the timestamp at which the id was generated at the earliest. Another process may have resent it since.
+     */
     private long findEarliestStart(List<Report> reports) {
         boolean isDealer = reports.stream().anyMatch(report -> DEALER_REPORT_TYPES.contains(report.type()));
         return TimeUnit.MICROSECONDS.toNanos(cancel.targetRequestId())

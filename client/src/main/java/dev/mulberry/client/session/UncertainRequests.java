@@ -12,8 +12,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * The postings and orders of which a copy was lost with a connection and may yet arrive. The next mass cancel names them, because
- * only this session can tell them from later requests of the account. Ids rise within a session.
+ * The postings and orders of which a copy was lost with a connection and may yet arrive. The next mass cancel names
+ * them, because only this session can tell them from later requests of the account. Ids rise within a session.
  */
 final class UncertainRequests {
     /** As many as a node keeps for a connection. Each delays the mass cancel, and an overload can refuse any number. */
@@ -40,7 +40,9 @@ final class UncertainRequests {
 
     private final TreeMap<Long, Target> targetsById = new TreeMap<>();
 
-    /** The targets of which only another process can have a copy in flight. They do not count towards {@link #maxCount}. */
+    /**
+     * The targets of which only another process can have a copy in flight. They do not count towards {@link #maxCount}.
+     */
     private final TreeSet<Long> refusedIds = new TreeSet<>();
 
     private final int maxCount;
@@ -63,7 +65,10 @@ final class UncertainRequests {
         }
     }
 
-    /** Adds a request that was reported as {@code OUTCOME_UNKNOWN}, although this session's copies may all have been refused. */
+    /**
+     * Adds a request that was reported as {@code OUTCOME_UNKNOWN}, although this session's copies may all have been
+     * refused.
+     */
     void addRefusedRequest(Request request) {
         if (addTarget(request)) {
             refusedIds.add(request.requestId());
@@ -101,7 +106,9 @@ final class UncertainRequests {
         site = newSite;
     }
 
-    /** A report of the same id on another instrument, or from another site, does not keep the lost copy from running. */
+    /**
+     * A report of the same id on another instrument, or from another site, does not keep the lost copy from running.
+     */
     void onReport(ExecutionReportDecoder report) {
         if (targetsById.isEmpty()) {
             return;
@@ -114,7 +121,10 @@ final class UncertainRequests {
         }
     }
 
-    /** Returns the targets whose ids show that they precede {@code massCancel}, which may be from another process's id sequence. */
+    /**
+     * Returns the targets whose ids show that they precede {@code massCancel}, which may be from another process's id
+     * sequence.
+     */
     UncertainRequests selectEarlierRequests(Request massCancel) {
         UncertainRequests selected = new UncertainRequests(maxCount, onTargetAdded);
         targetsById.headMap(massCancel.requestId()).forEach((requestId, target) -> {
@@ -150,7 +160,10 @@ final class UncertainRequests {
         });
     }
 
-    /** A request of another site stays until its cancel is final, because a repeat of the mass cancel may reach that site first. */
+    /**
+     * A request of another site stays until its cancel is final, because a repeat of the mass cancel may reach that
+     * site first.
+     */
     void onMassCancelAccepted(Request massCancel) {
         targetsById
                 .headMap(massCancel.requestId())

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.protocol.Reason;
 import org.junit.jupiter.api.Test;
 
-/** A node holds a {@code RATE_LIMIT} refusal until its feed is current, so the answers of later requests can overtake it. */
+/**
+ * A node holds a {@code RATE_LIMIT} refusal until its feed is current, so the answers of later requests can overtake
+ * it.
+ */
 class DelayedRefusalTest extends SessionFixture {
     @Test
     void aNewCounterIdIsRejectedAfterManyLaterIdsHaveRun() {

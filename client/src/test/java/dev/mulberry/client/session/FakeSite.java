@@ -50,7 +50,10 @@ import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
-/** A scripted site. Its nodes answer logons, heartbeats and the messages about request ids; a test sends everything else. */
+/**
+ * A scripted site. Its nodes answer logons, heartbeats and the messages about request ids; a test sends everything
+ * else.
+ */
 final class FakeSite implements Connector {
     enum NodeState {
         RUNNING,

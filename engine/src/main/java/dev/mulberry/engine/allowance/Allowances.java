@@ -14,11 +14,12 @@ import dev.mulberry.protocol.PriceType;
 import dev.mulberry.protocol.Values;
 
 /**
- * Each limited firm's allowance in this shard. A pool's balance is its site's share plus what it has received, less what it has sent
- * and used. A reduced limit reduces the share, and can leave a <em>debt</em>: a negative balance.
+ * Each limited firm's allowance in this shard. A pool's balance is its site's share plus what it has received, less
+ * what it has sent and used. A reduced limit reduces the share, and can leave a <em>debt</em>: a negative balance.
  *
- * <p>A pool has <em>settled</em> a reduction once it knows it and has no debt. Until a peer has, the pool <em>withholds</em> the
- * highest debt that the peer can have, so that the limit holds whether or not the peer has heard of it.
+ * <p>A pool has <em>settled</em> a reduction once it knows it and has no debt. Until a peer has, the pool
+ * <em>withholds</em> the highest debt that the peer can have, so that the limit holds whether or not the peer has heard
+ * of it.
  */
 public final class Allowances {
     private static final RowLayout LAYOUT = new RowLayout();
@@ -39,10 +40,15 @@ public final class Allowances {
     private static final int AWAITS_POOL = LAYOUT.addInt();
     private static final int REDUCTION_TOTAL = LAYOUT.addLong();
 
-    /** For each site, the reduction total that its pool has settled. It outlasts the day, which starts without debts. */
+    /**
+     * For each site, the reduction total that its pool has settled. It outlasts the day, which starts without debts.
+     */
     private static final int SETTLED_TOTALS = LAYOUT.addLongs(MAX_SITE_COUNT);
 
-    /** The last reduction total under which the pool's balance covered what it withholds, and so all that it had granted. */
+    /**
+     * The last reduction total under which the pool's balance covered what it withholds, and so all that it had
+     * granted.
+     */
     private static final int COVERED_TOTAL = LAYOUT.addLong();
 
     private final Table table;
@@ -87,7 +93,9 @@ public final class Allowances {
         return getDay(firmId) >= day ? table.get(firmId, USED) : 0;
     }
 
-    /** Returns what the shard may use or grant on {@code day}. It is negative while a pool withholds more than it has. */
+    /**
+     * Returns what the shard may use or grant on {@code day}. It is negative while a pool withholds more than it has.
+     */
     public long getAvailableOn(int firmId, int day) {
         return getDay(firmId) >= day ? getAvailable(firmId) : 0;
     }
@@ -230,7 +238,10 @@ public final class Allowances {
         return (getMaxValue(firmId) + lowerSiteCount) / Integer.bitCount(sites);
     }
 
-    /** A peer's share is at most half of the limit, so its debt is at most half of the reductions that it has not settled. */
+    /**
+     * A peer's share is at most half of the limit, so its debt is at most half of the reductions that it has not
+     * settled.
+     */
     private void updateSettlement(int firmId) {
         long reductionTotal = getReductionTotal(firmId);
         long withheld = 0;

@@ -4,7 +4,8 @@ package dev.mulberry.engine.allowance;
  * A firm's limit on the value of a day's fills.
  *
  * @param maxValue the limit, or the last one if it is not {@code active}
- * @param reductionTotal the sum of all reductions of the limit. It tells how far a site that missed some of them may be over its share
+ * @param reductionTotal the sum of all reductions of the limit. It tells how far a site that missed some of them may be
+ *     over its share
  */
 public record DailyLimit(long maxValue, long reductionTotal, boolean active) {
     public static final int FIRST_RULES_VERSION = 6;

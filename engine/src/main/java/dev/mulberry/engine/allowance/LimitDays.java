@@ -7,11 +7,17 @@ import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.StateStore;
 import java.util.concurrent.TimeUnit;
 
-/** The days of the daily limits, and the sites that share each. A day is the date of an event's timestamp in the venue's time zone. */
+/**
+ * The days of the daily limits, and the sites that share each. A day is the date of an event's timestamp in the venue's
+ * time zone.
+ */
 public final class LimitDays {
     private static final long NANOS_PER_DAY = TimeUnit.DAYS.toNanos(1);
 
-    /** A share changes hands only on a day that starts this long after a retirement or a join, when all shards have logged it. */
+    /**
+     * A share changes hands only on a day that starts this long after a retirement or a join, when all shards have
+     * logged it.
+     */
     private static final long HANDOVER_MARGIN_NANOS = TimeUnit.HOURS.toNanos(1);
 
     private final ShardClock clock;
@@ -41,7 +47,9 @@ public final class LimitDays {
         utcOffsetSeconds = seconds;
     }
 
-    /** A site that was closed under earlier rules has used no allowance, and the snapshots of those rules lack the time. */
+    /**
+     * A site that was closed under earlier rules has used no allowance, and the snapshots of those rules lack the time.
+     */
     public void recordClosure(long timestamp, int rulesVersion) {
         closureTimestamp = rulesVersion >= DailyLimit.FIRST_RULES_VERSION ? timestamp : 0;
     }
@@ -51,7 +59,9 @@ public final class LimitDays {
         return computeDayAt(clock.getWallNanos());
     }
 
-    /** Keeps a later leader, whose clock may be behind, from stamping a fill of the current day with the previous date. */
+    /**
+     * Keeps a later leader, whose clock may be behind, from stamping a fill of the current day with the previous date.
+     */
     void commitCurrentDay() {
         clock.mergeTimestamp(HybridTimestamp.computeNext(clock.getLastTimestamp(), clock.getWallNanos()));
     }
@@ -61,15 +71,18 @@ public final class LimitDays {
         return toDay(HybridTimestamp.computeNext(clock.getLastTimestamp(), wallNanos));
     }
 
-    /** Returns whether this site is a replacement, or restored, and its predecessor may have used allowance of {@code day}. */
+    /**
+     * Returns whether this site is a replacement, or restored, and its predecessor may have used allowance of
+     * {@code day}.
+     */
     public boolean isReplacementDay(int day) {
         return membership.getIncarnation(localSite) > 0
                 && day <= toDay(membership.getJoinTimestamp(localSite) + HANDOVER_MARGIN_NANOS);
     }
 
     /**
-     * Returns the sites among which this one takes a limit to be divided on {@code day}. A replacement is left out until its
-     * predecessor and the survivors can have used no part of that day's share.
+     * Returns the sites among which this one takes a limit to be divided on {@code day}. A replacement is left out
+     * until its predecessor and the survivors can have used no part of that day's share.
      */
     int findSharingSites(int day) {
         int sites = (1 << siteCount) - 1;

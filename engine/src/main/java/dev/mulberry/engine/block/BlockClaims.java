@@ -74,7 +74,10 @@ public final class BlockClaims {
         return requester.computeRetryNanos(row, RETRY_MARGIN_NANOS);
     }
 
-    /** Records an imported FILLS_CLAIMED event. The book's review serves it, together with the other claims of the same import. */
+    /**
+     * Records an imported FILLS_CLAIMED event. The book's review serves it, together with the other claims of the same
+     * import.
+     */
     public void recordClaim(int origin, Event claimed) {
         int book = state.books().findBook(claimed.getInstrumentId(), claimed.getSide());
         if (book != NO_ROW) {
@@ -114,7 +117,10 @@ public final class BlockClaims {
         return remoteClaims.hasClaims(book);
     }
 
-    /** Moves what the book's claims lack and this site should supply. It is idempotent, so every change of the book can call it. */
+    /**
+     * Moves what the book's claims lack and this site should supply. It is idempotent, so every change of the book can
+     * call it.
+     */
     public void serveClaims(int book) {
         queue.loadRemoteClaims(book, Long.MAX_VALUE);
         int row = orders.findOldestGathering(book);
@@ -164,7 +170,10 @@ public final class BlockClaims {
         return match;
     }
 
-    /** Returns 31 bits, which distinguish the at most 8 claims of a book. A collision misdirects quota until the claims expire. */
+    /**
+     * Returns 31 bits, which distinguish the at most 8 claims of a book. A collision misdirects quota until the claims
+     * expire.
+     */
     private static int computeOrderKey(int accountId, long requestId) {
         return Long.hashCode(KeyHash.combine(accountId, requestId)) >>> 1;
     }

@@ -18,7 +18,9 @@ import dev.mulberry.engine.state.WorkBudget;
 public final class BlockMatcher {
     /** What a match leaves to do. */
     public enum Result {
-        /** The match is too long, or too many orders compete. The order matches the local shares under price protection. */
+        /**
+         * The match is too long, or too many orders compete. The order matches the local shares under price protection.
+         */
         MATCH_SHARES,
         /** The order has made all of its fills. */
         COMPLETE,
@@ -64,8 +66,9 @@ public final class BlockMatcher {
     }
 
     /**
-     * Returns whether {@link #matchOrder} applies to an order whose quota wait has not ended. {@code row} is {@code NO_ROW} for a new one.
-     * A forecast cannot tell the end of a burst from its middle, so an order gives up its claim only after a competing order has arrived.
+     * Returns whether {@link #matchOrder} applies to an order whose quota wait has not ended. {@code row} is
+     * {@code NO_ROW} for a new one. A forecast cannot tell the end of a burst from its middle, so an order gives up its
+     * claim only after a competing order has arrived.
      */
     public boolean appliesTo(Order order, int row) {
         return policies.allowsClaims()
@@ -121,7 +124,10 @@ public final class BlockMatcher {
                 && (state.contacts().getAvailableSites() & Sites.getPeerSet(state.getLocalSite())) != Sites.EMPTY_SET;
     }
 
-    /** Loads the older claims of the peers and the preceding orders of this site. Returns false if too many orders compete here. */
+    /**
+     * Loads the older claims of the peers and the preceding orders of this site. Returns false if too many orders
+     * compete here.
+     */
     private boolean loadEarlierClaims(Order order, int row) {
         int book = order.getBook();
         queue.loadRemoteClaims(book, row == NO_ROW ? Long.MAX_VALUE : orders.getTimestamp(row));
@@ -156,7 +162,10 @@ public final class BlockMatcher {
         return countCoveredFills(order);
     }
 
-    /** An earlier order may yet fail, so a fill passes over what that would take only within the bound, and never over a local share. */
+    /**
+     * An earlier order may yet fail, so a fill passes over what that would take only within the bound, and never over a
+     * local share.
+     */
     private int countCoveredFills(Order order) {
         long bestTakenRank = match.findBestTakenRank(order.getFirmId());
         boolean followsClaims = bestTakenRank != Long.MAX_VALUE;
@@ -183,7 +192,10 @@ public final class BlockMatcher {
         return match.getFillCount();
     }
 
-    /** Returns the first posting with a local share, from {@code first}, that the order may trade. The match has visited those that it skips. */
+    /**
+     * Returns the first posting with a local share, from {@code first}, that the order may trade. The match has visited
+     * those that it skips.
+     */
     private int skipBlockedPostings(Order order, int first, long remaining) {
         int posting = first;
         while (posting != NO_ROW && state.isBlocked(order.getFirmId(), posting)) {
@@ -192,7 +204,10 @@ public final class BlockMatcher {
         return posting;
     }
 
-    /** Logs as many of the first {@code coveredCount} fills as one step may, or none if they are below the order's minimum. */
+    /**
+     * Logs as many of the first {@code coveredCount} fills as one step may, or none if they are below the order's
+     * minimum.
+     */
     private int logFills(Order order, int coveredCount) {
         long coveredQuantity = 0;
         for (int fill = 0; fill < coveredCount; fill++) {

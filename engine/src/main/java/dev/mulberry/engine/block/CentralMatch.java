@@ -15,8 +15,8 @@ import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
 
 /**
- * Matches claims, one after the other, against all sites' holdings of one book, without logging a fill. Valid during one step, so not
- * part of the state.
+ * Matches claims, one after the other, against all sites' holdings of one book, without logging a fill. Valid during
+ * one step, so not part of the state.
  */
 final class CentralMatch {
     /** The postings that the claims of one match may examine together. */
@@ -31,7 +31,10 @@ final class CentralMatch {
     private final Matcher matcher;
     private final SearchLimit search;
 
-    /** For each posting that a claim has taken from, the offset in {@link #remainingHoldings} of what each site has left. */
+    /**
+     * For each posting that a claim has taken from, the offset in {@link #remainingHoldings} of what each site has
+     * left.
+     */
     private final Int2IntHashMap holdingOffsets = new Int2IntHashMap(ABSENT);
 
     /** The keys of {@link #holdingOffsets}, whose own {@code clear} takes time in proportion to its capacity. */
@@ -71,7 +74,10 @@ final class CentralMatch {
         takenPostings.clear();
     }
 
-    /** Lists the fills of {@code claim} from what earlier claims have taken. There are none if they would be below its minimum. */
+    /**
+     * Lists the fills of {@code claim} from what earlier claims have taken. There are none if they would be below its
+     * minimum.
+     */
     void matchClaim(Claim claim) {
         clearFills();
         long remaining = claim.quantity;
@@ -115,7 +121,10 @@ final class CentralMatch {
         return truncated;
     }
 
-    /** Returns the best rank of the taken fills whose postings {@code clientFirmId} may trade, or {@code Long.MAX_VALUE}. */
+    /**
+     * Returns the best rank of the taken fills whose postings {@code clientFirmId} may trade, or
+     * {@code Long.MAX_VALUE}.
+     */
     long findBestTakenRank(int clientFirmId) {
         long bestRank = Long.MAX_VALUE;
         for (int index = 0; index < takenPostings.size(); index++) {

@@ -37,7 +37,10 @@ final class RemoteClaims extends KeyedRows {
         return state.books().getRecords().getInt(book, Books.CLAIM_COUNT) > 0;
     }
 
-    /** Adds or renews the claim of a FILLS_CLAIMED event. A full book drops its youngest claim, whose order repeats it later. */
+    /**
+     * Adds or renews the claim of a FILLS_CLAIMED event. A full book drops its youngest claim, whose order repeats it
+     * later.
+     */
     void addClaim(int book, int site, Event claimed, long expiryNanos) {
         removeExpiredClaims(book);
         int orderKey = claimed.getInt(EventField.ORDER_KEY);
@@ -58,7 +61,10 @@ final class RemoteClaims extends KeyedRows {
         }
     }
 
-    /** Sets the claim of the order {@code orderKey} of {@code site}, if it has one, to {@code quantity}. 0 removes the claim. */
+    /**
+     * Sets the claim of the order {@code orderKey} of {@code site}, if it has one, to {@code quantity}. 0 removes the
+     * claim.
+     */
     void reduceClaim(int book, int site, int orderKey, long quantity) {
         int row = findFirstClaim(book);
         while (row != NO_ROW && (table.getInt(row, SITE) != site || table.getInt(row, ORDER_KEY) != orderKey)) {
@@ -99,7 +105,10 @@ final class RemoteClaims extends KeyedRows {
         claim.remoteRow = row;
     }
 
-    /** Returns the reserve that this site has released to the claim. The ledger counts it here until the release is acknowledged. */
+    /**
+     * Returns the reserve that this site has released to the claim. The ledger counts it here until the release is
+     * acknowledged.
+     */
     long getReleasedQuantity(int row) {
         return table.get(row, RELEASED_QUANTITY);
     }

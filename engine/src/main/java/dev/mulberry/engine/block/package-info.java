@@ -1,8 +1,9 @@
 /**
  * Gives an order that must wait the fills of one central book. See journal/decisions/whole-fills.md.
  *
- * <p>The order's site logs a claim. Every site then matches the book's claims, oldest first, against all sites' holdings, and sends
- * its own part of each fill to the claim's site. The sites have the same inputs after half a round trip, so they need no second exchange.
+ * <p>The order's site logs a claim. Every site then matches the book's claims, oldest first, against all sites'
+ * holdings, and sends its own part of each fill to the claim's site. The sites have the same inputs after half a round
+ * trip, so they need no second exchange.
  */
 @org.jspecify.annotations.NullMarked
 package dev.mulberry.engine.block;

@@ -15,9 +15,10 @@ import dev.mulberry.engine.ledger.Withdrawals;
 import java.util.function.IntToLongFunction;
 
 /**
- * Withdraws all that this site knows of an account that has disconnected, is disabled or has reached its quote protection, and tells the other sites with
- * an ACCOUNT_WITHDRAWN event. Unlike a mass cancel, it spares what this site has yet to import: the account may have
- * moved to another site, and cannot repeat there a withdrawal that it never sent.
+ * Withdraws all that this site knows of an account that has disconnected, is disabled or has reached its quote
+ * protection, and tells the other sites with an ACCOUNT_WITHDRAWN event. Unlike a mass cancel, it spares what this site
+ * has yet to import: the account may have moved to another site, and cannot repeat there a withdrawal that it never
+ * sent.
  */
 public final class AccountWithdrawals {
     private static final int EARLY_COPY_RULES_VERSION = 5;
@@ -49,8 +50,9 @@ public final class AccountWithdrawals {
     }
 
     /**
-     * Withdraws a dealer that has reached its quote protection. All sites usually see that at once, so this one treats its own
-     * withdrawal like an imported one, and leaves each posting's cancel to its home. Otherwise each site would report one.
+     * Withdraws a dealer that has reached its quote protection. All sites usually see that at once, so this one treats
+     * its own withdrawal like an imported one, and leaves each posting's cancel to its home. Otherwise each site would
+     * report one.
      */
     public void withdrawProtectedAccount(Request request) {
         if (!log.canAppend()) {

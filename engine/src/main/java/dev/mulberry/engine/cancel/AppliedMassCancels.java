@@ -155,7 +155,10 @@ public final class AppliedMassCancels implements Withdrawals.ScopeAttachment {
         return slot == NO_ROW ? findMissingOverflowId(row, site) : slots.getRequestId(slot);
     }
 
-    /** Returns the set of sites that are known to have every mass cancel of {@code scope}. Like {@link #findMissingId}, it is no query. */
+    /**
+     * Returns the set of sites that are known to have every mass cancel of {@code scope}. Like {@link #findMissingId},
+     * it is no query.
+     */
     int findSitesWithAll(int scope) {
         int sites = Sites.EMPTY_SET;
         for (int site = 0; site < MAX_SITE_COUNT; site++) {

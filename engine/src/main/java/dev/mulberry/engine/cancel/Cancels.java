@@ -24,12 +24,12 @@ import java.util.function.Predicate;
 /**
  * Takes a cancel from its acceptance to its final answer.
  *
- * <p>A site neither fills nor moves a posting after it applies CANCEL_PENDING, so its next IMPORTED event proves that it
- * has stopped and follows all of its fills. The cancel is final once every site that holds quota, or could still obtain
- * some, has acknowledged it. No quota needs to travel back.
+ * <p>A site neither fills nor moves a posting after it applies CANCEL_PENDING, so its next IMPORTED event proves that
+ * it has stopped and follows all of its fills. The cancel is final once every site that holds quota, or could still
+ * obtain some, has acknowledged it. No quota needs to travel back.
  *
- * <p>The cancel of a target that is not live here is a tombstone, which every site acknowledges. Only the site that ran a
- * request remembers it, and not for long, so the answer is "never ran" only if every site has said so.
+ * <p>The cancel of a target that is not live here is a tombstone, which every site acknowledges. Only the site that ran
+ * a request remembers it, and not for long, so the answer is "never ran" only if every site has said so.
  */
 public final class Cancels {
     private static final int LOGGED_EARLY_CANCEL_RULES_VERSION = 4;
@@ -98,7 +98,10 @@ public final class Cancels {
         return true;
     }
 
-    /** Logs another site's cancel as this site's own, so that it holds even if that site is lost before its event arrives. */
+    /**
+     * Logs another site's cancel as this site's own, so that it holds even if that site is lost before its event
+     * arrives.
+     */
     public void runRemoteCancel(Request cancel) {
         cancelOrder(cancel);
         int posting = logsEarlyCancels() ? findFirstPosting(cancel) : NO_ROW;
@@ -133,7 +136,9 @@ public final class Cancels {
         cancelPosting(cancel, posting, Sites.EMPTY_SET);
     }
 
-    /** @param stoppedSites the set of other sites whose logs already show that they neither fill nor move the posting */
+    /**
+     * @param stoppedSites the set of other sites whose logs already show that they neither fill nor move the posting
+     */
     void cancelPosting(Request cancel, int posting, int stoppedSites) {
         escrow.applyTransitions(posting);
         int postingSite = postings.getPostingSite(posting);
@@ -216,7 +221,10 @@ public final class Cancels {
         }
     }
 
-    /** That event must be IMPORTED. Any other could be imported before the predecessor's log is closed, and count as part of it. */
+    /**
+     * That event must be IMPORTED. Any other could be imported before the predecessor's log is closed, and count as
+     * part of it.
+     */
     private boolean isFirstEventOfReplacement() {
         int site = state.getLocalSite();
         return state.membership().getIncarnationAt(site, state.logs().getLastIndex(site))

@@ -9,13 +9,18 @@ import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.RowScan;
 import java.util.concurrent.TimeUnit;
 
-/** The cancels that another site has sent ahead of a backlog, whose targets this site has yet to import or receive. Rows are keyed by the target. */
+/**
+ * The cancels that another site has sent ahead of a backlog, whose targets this site has yet to import or receive. Rows
+ * are keyed by the target.
+ */
 public final class EarlyCancels {
     public static final long ABSENT = -1;
 
     private static final int FIRST_RULES_VERSION = 5;
 
-    /** A row outlives the import of its cancel only if it arrived after that import, or if the cancel's site was lost. */
+    /**
+     * A row outlives the import of its cancel only if it arrived after that import, or if the cancel's site was lost.
+     */
     private static final long RETENTION_NANOS = TimeUnit.DAYS.toNanos(1);
 
     private static final int EVICTION_CANDIDATES_PER_INSERT = 4;

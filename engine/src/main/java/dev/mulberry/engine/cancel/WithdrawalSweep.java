@@ -14,8 +14,8 @@ import dev.mulberry.engine.state.Table;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Finds the rows that {@link Withdrawals} covers, one row per step. An account has one sweep however many mass cancels it sends,
- * and the accounts take turns.
+ * Finds the rows that {@link Withdrawals} covers, one row per step. An account has one sweep however many mass cancels
+ * it sends, and the accounts take turns.
  */
 public final class WithdrawalSweep {
     private static final int UNVISITED_POSTINGS = 0;
@@ -54,7 +54,10 @@ public final class WithdrawalSweep {
         isShardSweepWaiting = state.store().createScalar("withdrawalSweep.isShardSweepWaiting");
     }
 
-    /** Gives the other sites time to apply a close, so that its postings need no pending cancels. They do not fill meanwhile. */
+    /**
+     * Gives the other sites time to apply a close, so that its postings need no pending cancels. They do not fill
+     * meanwhile.
+     */
     void postponePostingScan() {
         if (state.settings().siteCount() > 1
                 && postingScanStartNanos.get() <= state.clock().getShardTimeNanos()) {

@@ -20,9 +20,10 @@ import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 
 /**
- * Ends withdrawn postings and orders. A posting is cancelled by its home and by the site that accepted the mass cancel. Any other
- * site only takes it out of its book, so that the dealer gets no third set of reports, unless no cancel arrives in time.
- * After a close, only the home cancels, once it is known to have the close. It needs no pending cancel for the sites that have it too.
+ * Ends withdrawn postings and orders. A posting is cancelled by its home and by the site that accepted the mass cancel.
+ * Any other site only takes it out of its book, so that the dealer gets no third set of reports, unless no cancel
+ * arrives in time. After a close, only the home cancels, once it is known to have the close. It needs no pending cancel
+ * for the sites that have it too.
  */
 public final class WithdrawnRows {
     private static final int ACCOUNT_RULES_VERSION = 5;
@@ -107,7 +108,9 @@ public final class WithdrawnRows {
         }
     }
 
-    /** Cancels {@code posting} and returns true if a close has left that to its home, which this site has become since. */
+    /**
+     * Cancels {@code posting} and returns true if a close has left that to its home, which this site has become since.
+     */
     public boolean cancelIfInherited(int posting) {
         boolean isInherited = postings.hasAnyFlag(posting, Postings.FLAG_WITHDRAWN)
                 && !postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED)
@@ -119,7 +122,10 @@ public final class WithdrawnRows {
         return isInherited;
     }
 
-    /** Takes {@code posting} out of its book, and cancels it under {@code cancelId} unless another site's cancel arrives in time. */
+    /**
+     * Takes {@code posting} out of its book, and cancels it under {@code cancelId} unless another site's cancel arrives
+     * in time.
+     */
     public void stopPosting(int posting, long cancelId) {
         if (!postings.hasAnyFlag(posting, Postings.FLAG_WITHDRAWN)) {
             state.escrow().withdrawPosting(posting);

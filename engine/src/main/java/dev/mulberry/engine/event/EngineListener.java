@@ -34,10 +34,16 @@ public interface EngineListener {
     /** Reports the end of a control command, such as a cancel that was sent ahead of a backlog. */
     default void onControlCommandApplied() {}
 
-    /** Reports the end of an entry with {@code inputCount} commands and imported events, whose work visited {@code rowCount} rows. */
+    /**
+     * Reports the end of an entry with {@code inputCount} commands and imported events, whose work visited
+     * {@code rowCount} rows.
+     */
     default void onEntryWork(int inputCount, long rowCount) {}
 
-    /** Reports an {@code AllowanceCommand} for another shard's log. {@code command} holds only that, and is valid during the call. */
+    /**
+     * Reports an {@code AllowanceCommand} for another shard's log. {@code command} holds only that, and is valid during
+     * the call.
+     */
     default void onAllowanceMessage(int site, int shardId, DirectBuffer command) {}
 
     /** Reports the end of an import command. {@link ShardEngine#getLastIndex} tells how far it got. */

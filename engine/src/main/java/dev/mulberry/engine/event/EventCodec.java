@@ -20,12 +20,12 @@ import org.jspecify.annotations.Nullable;
  * bytes   the {@link Trailer}, if any (likewise)
  * </pre>
  *
- * Rules version 6 logs the extended layout, in which request ids may be {@link RelativeIds}. The lead is shifted left by three flags:
- * a relative request id (1), a relative target or posting id (2) and a sender tag (4). An item's site is shifted left by one flag,
- * which marks a relative id.
+ * Rules version 6 logs the extended layout, in which request ids may be {@link RelativeIds}. The lead is shifted left
+ * by three flags: a relative request id (1), a relative target or posting id (2) and a sender tag (4). An item's site
+ * is shifted left by one flag, which marks a relative id.
  *
- * <p>Fixed-size fields are little-endian and varints are unsigned LEB128. Length, type and timestamp are at fixed offsets,
- * so that shipping and merging need not decode an event.
+ * <p>Fixed-size fields are little-endian and varints are unsigned LEB128. Length, type and timestamp are at fixed
+ * offsets, so that shipping and merging need not decode an event.
  */
 public final class EventCodec {
     public static final int MAX_EVENT_BYTES = 4095;
@@ -109,8 +109,8 @@ public final class EventCodec {
     }
 
     /**
-     * Encodes {@code event} at {@code offset} as rules versions 1 to 5 do, unless it has a sender tag or a trailer, and returns its length.
-     * It may overwrite the 7 bytes that follow.
+     * Encodes {@code event} at {@code offset} as rules versions 1 to 5 do, unless it has a sender tag or a trailer, and
+     * returns its length. It may overwrite the 7 bytes that follow.
      */
     public static int encode(Event event, MutableDirectBuffer buffer, int offset) {
         return encode(event, event.getSenderTag() != 0 || event.getTrailerLength() != 0, buffer, offset);

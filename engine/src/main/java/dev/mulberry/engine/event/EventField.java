@@ -34,7 +34,9 @@ public enum EventField {
     INCARNATION,
     /** The custodian's reserve epoch. */
     EPOCH,
-    /** A posting's time priority, or the timestamp of the order that needs quota. The older order wins contended quota. */
+    /**
+     * A posting's time priority, or the timestamp of the order that needs quota. The older order wins contended quota.
+     */
     PRIORITY_TIMESTAMP,
     QUANTITY_A,
     QUANTITY_B,
@@ -53,9 +55,15 @@ public enum EventField {
     FILL_TIMESTAMP,
     /** For a repeated or deferred mass cancel, the time since a site first accepted it. */
     AGE_MILLIS,
-    /** The session that sent a mass cancel, which supersedes its lower ones of that scope; or 0. In OPERATOR_CANCEL and FILL_BUSTED, the operator's account. */
+    /**
+     * The session that sent a mass cancel, which supersedes its lower ones of that scope; or 0. In OPERATOR_CANCEL and
+     * FILL_BUSTED, the operator's account.
+     */
     SENDER_ID,
-    /** A hash of the account and request id of the order that needs quota. The ids themselves would file the event under that request. */
+    /**
+     * A hash of the account and request id of the order that needs quota. The ids themselves would file the event under
+     * that request.
+     */
     ORDER_KEY;
 
     private static final EventField[] SITE_QUANTITIES = {QUANTITY_A, QUANTITY_B, QUANTITY_C};

@@ -4,8 +4,8 @@ import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
 
 /**
- * Reads single varints of an encoded event without decoding the others, for prefetching. A varint of over 8 bytes, or one that ends
- * beyond the first 64, reads as an arbitrary value.
+ * Reads single varints of an encoded event without decoding the others, for prefetching. A varint of over 8 bytes, or
+ * one that ends beyond the first 64, reads as an arbitrary value.
  */
 public final class EventPeeker {
     private static final int OWN_ID_INDEX = getVarintIndex(EventType.FILL, EventField.REQUEST_ID);

@@ -81,7 +81,10 @@ public enum EventType {
             FILLED_QUANTITY,
             REMAINING_QUANTITY,
             FLAGS),
-    /** The operator SENDER_ID annulled the fill at FILL_POSITION of the log of SITE, whose fields follow. It changes no balance. */
+    /**
+     * The operator SENDER_ID annulled the fill at FILL_POSITION of the log of SITE, whose fields follow. It changes no
+     * balance.
+     */
     FILL_BUSTED(
             90,
             ACCOUNT_ID,
@@ -119,35 +122,52 @@ public enum EventType {
     CANCEL_PENDING(9, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, POSTING_SITE),
     /**
      * The final answer to a cancel; it retires what is left of the posting. The reason is TARGET_CLOSED if the target
-     * had already ended, UNKNOWN_TARGET if it never ran, and OUTCOME_UNKNOWN if the sites cannot tell which. Up to rules
-     * version 3, UNKNOWN_TARGET has no total and stands for OUTCOME_UNKNOWN.
+     * had already ended, UNKNOWN_TARGET if it never ran, and OUTCOME_UNKNOWN if the sites cannot tell which. Up to
+     * rules version 3, UNKNOWN_TARGET has no total and stands for OUTCOME_UNKNOWN.
      */
     CANCELLED(10, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, POSTING_SITE, FILLED_QUANTITY, REASON),
-    /** The operator with the account id SENDER_ID cancels the target. The cancel's events follow, with request id 0. It is not reported. */
+    /**
+     * The operator with the account id SENDER_ID cancels the target. The cancel's events follow, with request id 0. It
+     * is not reported.
+     */
     OPERATOR_CANCEL(70, ACCOUNT_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, SENDER_ID),
     /** Ends a tombstone whose cancel was answered by ORDER_CANCELLED. It is not reported. */
     TOMBSTONE_REMOVED(11, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, POSTING_SITE),
-    /** The origin has logged a tombstone's target (TARGET_CLOSED), or never has (UNKNOWN_TARGET). It is not reported. */
+    /**
+     * The origin has logged a tombstone's target (TARGET_CLOSED), or never has (UNKNOWN_TARGET). It is not reported.
+     */
     TARGET_CHECKED(40, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, TARGET_REQUEST_ID, REASON),
     /** A mass cancel of rules versions 1 to 3, which covers the ids below its own. */
     MASS_CANCEL_ACCEPTED(12, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID),
     /** A mass cancel of rules versions 4 and 5, which spares what is stamped over 1 s after it. */
     MASS_CANCELLED(50, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, AGE_MILLIS),
     /**
-     * A mass cancel has arrived at the origin. It ends what each site accepted before that site logged or imported a copy.
-     * Each target gets its own cancel events, with this request id. A close or disable has a negative one, and those have 0.
-     * A close has the account id {@link Event#NO_ID}.
+     * A mass cancel has arrived at the origin. It ends what each site accepted before that site logged or imported a
+     * copy. Each target gets its own cancel events, with this request id. A close or disable has a negative one, and
+     * those have 0. A close has the account id {@link Event#NO_ID}.
      */
     MASS_CANCEL_APPLIED(65, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, SENDER_ID),
-    /** A mass cancel after a disconnection, a disable or a trigger of quote protection. It covers what the origin knew, and its cancel events have request id 0. */
+    /**
+     * A mass cancel after a disconnection, a disable or a trigger of quote protection. It covers what the origin knew,
+     * and its cancel events have request id 0.
+     */
     ACCOUNT_WITHDRAWN(56, ACCOUNT_ID, TIMESTAMP_A, TIMESTAMP_B, TIMESTAMP_C),
-    /** The origin has seen the dealer reach its quote protection for the EPOCH-th time. Each shard logs an ACCOUNT_WITHDRAWN. */
+    /**
+     * The origin has seen the dealer reach its quote protection for the EPOCH-th time. Each shard logs an
+     * ACCOUNT_WITHDRAWN.
+     */
     QUOTE_PROTECTION_TRIGGERED(101, ACCOUNT_ID, EPOCH),
-    /** The origin's waiting orders expire. EPOCH is the close's negative withdrawal id or, for a close without one, its number. */
+    /**
+     * The origin's waiting orders expire. EPOCH is the close's negative withdrawal id or, for a close without one, its
+     * number.
+     */
     VENUE_CLOSED(51, EPOCH),
     /** A close acts as a mass cancel of all postings. EPOCH counts the closes that do. */
     POSTINGS_WITHDRAWN(52, EPOCH),
-    /** The origin's later postings follow the closes and disables that were given at SITE, through its change number EPOCH. */
+    /**
+     * The origin's later postings follow the closes and disables that were given at SITE, through its change number
+     * EPOCH.
+     */
     CUTOFFS_APPLIED(64, SITE, EPOCH),
     /** QUANTITY is the lot size of the origin's later postings. */
     LOT_SIZE_SET(53, INSTRUMENT_ID, QUANTITY),
@@ -172,7 +192,9 @@ public enum EventType {
             PRICE,
             QUANTITY,
             FORWARDER),
-    /** The final answer to an amend of the total. It retires QUANTITY_A to _C from the shares, or issues to the home. */
+    /**
+     * The final answer to an amend of the total. It retires QUANTITY_A to _C from the shares, or issues to the home.
+     */
     AMENDED(
             17,
             ACCOUNT_ID,
@@ -195,7 +217,10 @@ public enum EventType {
     RESUMED(20, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, POSTING_SITE),
     /** The home reports the total QUANTITY of the posting that retired sites held. */
     IN_DOUBT(21, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, POSTING_SITE, QUANTITY),
-    /** Moves QUANTITY from the origin's share into doubt: the preceding AMENDED issued it, and a lost home may have done so too. */
+    /**
+     * Moves QUANTITY from the origin's share into doubt: the preceding AMENDED issued it, and a lost home may have done
+     * so too.
+     */
     INCREASE_IN_DOUBT(33, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, POSTING_SITE, QUANTITY),
     /**
      * Asks each site for QUANTITY_A to _C of postings on SIDE at PRICE or better, for an order that has QUANTITY left
@@ -213,8 +238,9 @@ public enum EventType {
             QUANTITY_B,
             QUANTITY_C),
     /**
-     * An order that has QUANTITY left, and can use no less than MIN_QUANTITY, waits for the fills that one central book would give it
-     * from the postings on SIDE at PRICE or better. SITE is a peer that the origin does not reach, or {@link Event#UNKNOWN_SITE}.
+     * An order that has QUANTITY left, and can use no less than MIN_QUANTITY, waits for the fills that one central book
+     * would give it from the postings on SIDE at PRICE or better. SITE is a peer that the origin does not reach, or
+     * {@link Event#UNKNOWN_SITE}.
      */
     FILLS_CLAIMED(72, INSTRUMENT_ID, SIDE, PRICE, QUANTITY, MIN_QUANTITY, PRIORITY_TIMESTAMP, SITE, FIRM_ID, ORDER_KEY),
     /** A QUOTA_REQUESTED for an order of the firm FIRM_ID, which asks only for postings that this firm may trade. */
@@ -254,7 +280,10 @@ public enum EventType {
     PRE_OPEN_STARTED(80),
     /** The origin has opened, or refuses postings again. */
     PRE_OPEN_ENDED(81),
-    /** Every site was lost. Their logs end at these indexes, all quota goes into doubt, and each continues as INCARNATION. */
+    /**
+     * Every site was lost. Their logs end at these indexes, all quota goes into doubt, and each continues as
+     * INCARNATION.
+     */
     VENUE_RESTORED(82, INDEX_A, INDEX_B, INDEX_C, INCARNATION),
     /** Stands for the SITE_JOINED event of the third site, which was lost without one. Its reserve goes into doubt. */
     PROXY_JOIN_VOTE(32, SITE, INCARNATION);

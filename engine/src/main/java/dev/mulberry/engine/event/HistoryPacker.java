@@ -11,8 +11,9 @@ import java.util.function.Consumer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * The body of history block format 2. It shortens each event's header from 11 bytes to about 4, and derives the keys when it
- * reads. That is nearly as small as compressing the events, at a fifth of the cost; see journal/decisions/history-files.md.
+ * The body of history block format 2. It shortens each event's header from 11 bytes to about 4, and derives the keys
+ * when it reads. That is nearly as small as compressing the events, at a fifth of the cost; see
+ * journal/decisions/history-files.md.
  *
  * <pre>
  * uint8   type code

@@ -1,6 +1,9 @@
 package dev.mulberry.engine.event;
 
-/** Why a fill passed over a better price. The first cause that applies is recorded. The codes are part of the event format. */
+/**
+ * Why a fill passed over a better price. The first cause that applies is recorded. The codes are part of the event
+ * format.
+ */
 public enum PassOverCause {
     /** The better posting's minimum quantity, or the instrument's minimum fill, excluded what the order had left. */
     MINIMUM_QUANTITY(0),

@@ -1,8 +1,8 @@
 package dev.mulberry.engine.event;
 
 /**
- * Codes a request id as its distance from an event's timestamp. The client library's ids are microseconds since 1970, so their
- * varints shrink from 8 bytes to between 2 and 4. The code is a bijection of all 64-bit values.
+ * Codes a request id as its distance from an event's timestamp. The client library's ids are microseconds since 1970,
+ * so their varints shrink from 8 bytes to between 2 and 4. The code is a bijection of all 64-bit values.
  */
 final class RelativeIds {
     private static final long NANOS_PER_MICRO = 1000;

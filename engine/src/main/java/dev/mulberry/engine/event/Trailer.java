@@ -11,8 +11,8 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What an event records for its readers only. It is the bytes after the event's fields, which no importing replica decodes. See
- * journal/decisions/order-record.md.
+ * What an event records for its readers only. It is the bytes after the event's fields, which no importing replica
+ * decodes. See journal/decisions/order-record.md.
  *
  * <pre>
  * uint8    1 plus an order's time in force (low 2 bits), and one flag for each section that follows
@@ -45,7 +45,10 @@ public record Trailer(
     static final int CLIENT_REFERENCE = 1 << 6;
     static final int NOTE = 1 << 7;
 
-    /** The options of an order without that section. They are part of the format, so they must not follow the protocol's defaults. */
+    /**
+     * The options of an order without that section. They are part of the format, so they must not follow the protocol's
+     * defaults.
+     */
     static final int IMPLIED_QUOTA_WAIT_MILLIS = 250;
 
     static final int IMPLIED_PRICE_PROTECTION_BPS = 5;

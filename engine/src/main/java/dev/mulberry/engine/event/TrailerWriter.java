@@ -7,8 +7,8 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Builds the {@link Trailer} of one event at a time, without allocating. The sections must be added in the order of this class's
- * methods. They omit what the event states and what has its default, so most orders take 2 or 3 bytes.
+ * Builds the {@link Trailer} of one event at a time, without allocating. The sections must be added in the order of
+ * this class's methods. They omit what the event states and what has its default, so most orders take 2 or 3 bytes.
  */
 public final class TrailerWriter {
     /** The longest encoded {@link ClientReference}: each text has a one-byte length. */
@@ -43,7 +43,10 @@ public final class TrailerWriter {
         endSection(rejected);
     }
 
-    /** Adds the terms of an order to its first event. {@code timeInForce} is the value of the protocol's {@code TimeInForce}. */
+    /**
+     * Adds the terms of an order to its first event. {@code timeInForce} is the value of the protocol's
+     * {@code TimeInForce}.
+     */
     public void addOrderTerms(Event event, int timeInForce, long limitPrice) {
         long limitDistance = event.getType() == EventType.FILL ? Math.abs(limitPrice - event.get(EventField.PRICE)) : 0;
         beginSection(

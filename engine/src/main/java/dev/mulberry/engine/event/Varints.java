@@ -6,8 +6,8 @@ import org.agrona.MutableDirectBuffer;
 import org.agrona.UnsafeApi;
 
 /**
- * Reads and writes runs of unsigned LEB128 varints. Each varint of up to 8 bytes is one word access without a loop, because their
- * varying lengths defeat branch prediction. The bounds of a run are checked once.
+ * Reads and writes runs of unsigned LEB128 varints. Each varint of up to 8 bytes is one word access without a loop,
+ * because their varying lengths defeat branch prediction. The bounds of a run are checked once.
  */
 final class Varints {
     static final int MALFORMED = Integer.MAX_VALUE;
@@ -20,7 +20,10 @@ final class Varints {
 
     private Varints() {}
 
-    /** Writes {@code source[slot]} for each slot, and returns the offset after the last. It may overwrite the 7 bytes that follow. */
+    /**
+     * Writes {@code source[slot]} for each slot, and returns the offset after the last. It may overwrite the 7 bytes
+     * that follow.
+     */
     static int writeRun(MutableDirectBuffer buffer, int offset, int[] slots, long[] source) {
         boolean fitsBuffer = offset >= 0 && slots.length * MAX_VARINT_BYTES <= buffer.capacity() - offset;
         byte[] array = buffer.byteArray();
@@ -42,8 +45,8 @@ final class Varints {
     }
 
     /**
-     * Reads one varint into {@code target[base + slot]} for each slot. Their ends are found first, so that no read waits for the
-     * previous one. It may read the 7 bytes before {@code start}.
+     * Reads one varint into {@code target[base + slot]} for each slot. Their ends are found first, so that no read
+     * waits for the previous one. It may read the 7 bytes before {@code start}.
      *
      * @return the offset after the last varint, or {@link #MALFORMED} if that is beyond {@code end}
      */
@@ -71,7 +74,10 @@ final class Varints {
         return start + previousLastByte + 1;
     }
 
-    /** Returns a bit for each byte of a range of up to 64 that ends a varint. It checks the bounds of the range and the 7 bytes before it. */
+    /**
+     * Returns a bit for each byte of a range of up to 64 that ends a varint. It checks the bounds of the range and the
+     * 7 bytes before it.
+     */
     static long findLastBytes(DirectBuffer buffer, int start, int end) {
         buffer.boundsCheck(start - (Long.BYTES - 1), end - start + Long.BYTES - 1);
         byte[] array = buffer.byteArray();

@@ -13,9 +13,11 @@ import dev.mulberry.engine.state.Table;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A superset of the request ids that each account has had evicted from the {@link RequestTable}, as a few ranges. It only grows.
+ * A superset of the request ids that each account has had evicted from the {@link RequestTable}, as a few ranges. It
+ * only grows.
  *
- * <p>Each sequence of rising ids becomes one range, and a stray id a range of its own, so the ids between the sequences stay usable.
+ * <p>Each sequence of rising ids becomes one range, and a stray id a range of its own, so the ids between the sequences
+ * stay usable.
  */
 public final class EvictedIds {
     private static final int MAX_RANGE_COUNT = 16;
@@ -59,7 +61,10 @@ public final class EvictedIds {
         this(store, name, accounts, rangeColumn, clock, controls, /* maxClockLeadMicros= */ 0);
     }
 
-    /** @param maxClockLeadMicros how far an id may be ahead of the shard's time, and still continue a sequence of clock readings */
+    /**
+     * @param maxClockLeadMicros how far an id may be ahead of the shard's time, and still continue a sequence of clock
+     *     readings
+     */
     EvictedIds(
             StateStore store,
             String name,
@@ -142,7 +147,9 @@ public final class EvictedIds {
         return row;
     }
 
-    /** Returns whether no process is expected to use the ids between {@code lowId} and {@code highId}, if there are any. */
+    /**
+     * Returns whether no process is expected to use the ids between {@code lowId} and {@code highId}, if there are any.
+     */
     private boolean isOneSequence(long lowId, long highId) {
         long minClockId = hasGapRankingRules() ? getNowMicros() - MAX_CLOCK_ID_AGE_MICROS : getNowMicros() / 2;
         return highId - lowId <= MAX_COUNTER_GAP
@@ -171,8 +178,8 @@ public final class EvictedIds {
     }
 
     /**
-     * Returns the index of the bound below the gap that is narrowest relative to its ids. The gap in which the client library's
-     * next ids lie is never chosen.
+     * Returns the index of the bound below the gap that is narrowest relative to its ids. The gap in which the client
+     * library's next ids lie is never chosen.
      */
     private int findNarrowestGap() {
         int narrowestStart = HIGH;
@@ -188,7 +195,9 @@ public final class EvictedIds {
         return narrowestStart;
     }
 
-    /** Returns the relative width of a gap, or a negative rank for one that is narrow enough to lie within a counter. */
+    /**
+     * Returns the relative width of a gap, or a negative rank for one that is narrow enough to lie within a counter.
+     */
     private double computeGapRank(long lowId, long highId) {
         long width = highId - lowId;
         if (!hasGapRankingRules()) {

@@ -13,8 +13,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
- * For each other site, a superset of the request ids that it must never run: those that it has logged, and the targets of all
- * tombstones. A replacement that starts from this site's snapshot takes them in place of its predecessor's log.
+ * For each other site, a superset of the request ids that it must never run: those that it has logged, and the targets
+ * of all tombstones. A replacement that starts from this site's snapshot takes them in place of its predecessor's log.
  */
 public final class RemoteRequestIds {
     private static final int FIRST_RULES_VERSION = 6;

@@ -18,9 +18,9 @@ import java.util.concurrent.TimeUnit;
 /**
  * Makes requests idempotent at this site. A request is named by (account, instrument, request id).
  *
- * <p>Ids usually rise, so a request above the account's highest id is new without a search. An unknown id among the account's
- * {@link EvictedIds} is never run, because it may have been. Rules versions 1 to 3 instead keep one floor per account, and
- * version 3 keeps its mass cancels in this table.
+ * <p>Ids usually rise, so a request above the account's highest id is new without a search. An unknown id among the
+ * account's {@link EvictedIds} is never run, because it may have been. Rules versions 1 to 3 instead keep one floor per
+ * account, and version 3 keeps its mass cancels in this table.
  */
 public final class RequestTable {
     /** What this site knows of a request. */
@@ -38,7 +38,10 @@ public final class RequestTable {
 
     public static final int IDLE_EVICTION_RULES_VERSION = 4;
 
-    /** Under earlier rules, a replacement site answers a request again that its predecessor rejected, or that was cancelled since. */
+    /**
+     * Under earlier rules, a replacement site answers a request again that its predecessor rejected, or that was
+     * cancelled since.
+     */
     public static final int PREDECESSOR_ANSWER_RULES_VERSION = 5;
 
     /** Under earlier rules, an evicted id stands for all lower ids of its account. */
@@ -50,7 +53,9 @@ public final class RequestTable {
     /** An idle table keeps up to this many expired entries beyond its minimum. */
     private static final int IDLE_SURPLUS_COUNT = 4096;
 
-    /** In units of entry time. A new request evicts entries one unit after they expire, so a busy shard needs no timer. */
+    /**
+     * In units of entry time. A new request evicts entries one unit after they expire, so a busy shard needs no timer.
+     */
     private static final int IDLE_EVICTION_DELAY = 3;
 
     /** A second's entries expire together, on all shards. This spreads their eviction over half of the next second. */
@@ -67,13 +72,19 @@ public final class RequestTable {
     private static final long FINGERPRINT_MASK = (1L << FINGERPRINT_BITS) - 1;
     private static final long TOMBSTONE = 0;
 
-    /** A tombstone that has yet to be sent to the other sites. No request has this value, because event indexes start at 1. */
+    /**
+     * A tombstone that has yet to be sent to the other sites. No request has this value, because event indexes start at
+     * 1.
+     */
     private static final long UNSENT_TOMBSTONE = 1;
 
     /** An evicted request for which a withdrawal has been sent to the other sites. */
     private static final long EVICTED_AND_WITHDRAWN = 2;
 
-    /** In place of a request id, marks an entry whose value is the id of the latest mass cancel of its account and instrument. */
+    /**
+     * In place of a request id, marks an entry whose value is the id of the latest mass cancel of its account and
+     * instrument.
+     */
     private static final long MASS_CANCEL_KEY = 0;
 
     /** Likewise marks the entry that locates that mass cancel's event, as {@code index * MAX_SITE_COUNT + origin}. */
@@ -100,10 +111,15 @@ public final class RequestTable {
     private final Table accounts;
     private final RowMeter meter;
 
-    /** Of all accounts. It spares two long searches for each imported posting of a dealer who also trades at this site. */
+    /**
+     * Of all accounts. It spares two long searches for each imported posting of a dealer who also trades at this site.
+     */
     private long highestMassCancelId;
 
-    /** The time of the last event before {@link #WHOLE_FLOOR_RULES_VERSION}, and so after all that floors stand for. 0 until then. */
+    /**
+     * The time of the last event before {@link #WHOLE_FLOOR_RULES_VERSION}, and so after all that floors stand for. 0
+     * until then.
+     */
     private long upgradeMicros;
 
     private final ShardClock clock;
@@ -173,7 +189,9 @@ public final class RequestTable {
         }
     }
 
-    /** Returns whether this site has, or may have, logged a request with this name. No further copy of it can then run. */
+    /**
+     * Returns whether this site has, or may have, logged a request with this name. No further copy of it can then run.
+     */
     public boolean mayHaveRun(int accountId, long requestId, int instrumentId) {
         Status status = getStatus(accountId, requestId, instrumentId, 0);
         return status != Status.NEW && status != Status.CANCELLED;
@@ -198,7 +216,9 @@ public final class RequestTable {
         return ((value ^ argumentHash) & FINGERPRINT_MASK) == 0 ? Status.DUPLICATE : Status.ID_REUSED;
     }
 
-    /** Returns the shard time from which {@link #evictExpired} frees the memory of a burst that no request has followed. */
+    /**
+     * Returns the shard time from which {@link #evictExpired} frees the memory of a burst that no request has followed.
+     */
     public long getIdleEvictionNanos() {
         long dueNanos = ((entries.getOldestTime() + (long) IDLE_EVICTION_DELAY) << TIME_SHIFT)
                 + settings.requestRetentionNanos();
@@ -227,8 +247,8 @@ public final class RequestTable {
     }
 
     /**
-     * Adds what new requests of the first {@code requestCount} accounts will read and write, including the entries that they evict.
-     * It overwrites the following elements of {@code accountIds}, as far as they exist.
+     * Adds what new requests of the first {@code requestCount} accounts will read and write, including the entries that
+     * they evict. It overwrites the following elements of {@code accountIds}, as far as they exist.
      */
     public void prefetchRequests(int[] accountIds, int requestCount, CacheLineLoader loader) {
         int evictionCount =
@@ -271,8 +291,8 @@ public final class RequestTable {
     }
 
     /**
-     * Keeps the postings and orders below {@code requestId} from ever running: by this entry, and then by the floor. It ignores
-     * an id far above both the clock and the account's other ids, which would bar the account for good.
+     * Keeps the postings and orders below {@code requestId} from ever running: by this entry, and then by the floor. It
+     * ignores an id far above both the clock and the account's other ids, which would bar the account for good.
      *
      * @param origin the site whose log has the mass cancel as its last event
      */
@@ -325,7 +345,9 @@ public final class RequestTable {
         }
     }
 
-    /** Records that the withdrawal of an evicted request, which can have no tombstone, has been sent to the other sites. */
+    /**
+     * Records that the withdrawal of an evicted request, which can have no tombstone, has been sent to the other sites.
+     */
     public void markEvictedRequestWithdrawn(int accountId, long requestId, int instrumentId) {
         appendEntry(accountId, requestId, instrumentId, EVICTED_AND_WITHDRAWN);
     }
@@ -346,7 +368,10 @@ public final class RequestTable {
                 || (requestId <= accounts.get(accountId, HIGHEST_ID) && evictedIds.containsId(accountId, requestId));
     }
 
-    /** Any id up to the floor may have run, except a clock id from after the upgrade that lies far below a floor of larger ids. */
+    /**
+     * Any id up to the floor may have run, except a clock id from after the upgrade that lies far below a floor of
+     * larger ids.
+     */
     private boolean isBelowFloor(int accountId, long requestId) {
         return requestId <= accounts.get(accountId, HIGHEST_EVICTED_ID)
                 && (isInSequenceOfFloor(accountId, requestId)
@@ -359,7 +384,10 @@ public final class RequestTable {
                 || (requestId > upgradeMillis && requestId / 2 < upgradeMillis);
     }
 
-    /** Returns whether {@code requestId} is at most the floor and, if the floor came from a clock, can be from the same clock. */
+    /**
+     * Returns whether {@code requestId} is at most the floor and, if the floor came from a clock, can be from the same
+     * clock.
+     */
     private boolean isInSequenceOfFloor(int accountId, long requestId) {
         long floor = accounts.get(accountId, HIGHEST_EVICTED_ID);
         if (requestId > floor) {
@@ -407,7 +435,10 @@ public final class RequestTable {
         }
     }
 
-    /** A mass cancel is appended again until every site has acknowledged it, because until then its targets can be imported. */
+    /**
+     * A mass cancel is appended again until every site has acknowledged it, because until then its targets can be
+     * imported.
+     */
     private void evictOldest(boolean mayRenew) {
         long packedIds = entries.getOldestFirstKey();
         long requestId = entries.getOldestSecondKey();

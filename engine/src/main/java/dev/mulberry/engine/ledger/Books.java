@@ -15,8 +15,8 @@ import dev.mulberry.protocol.Side;
 
 /**
  * Numbers the books densely from 1. A book is the postings on one side of one instrument, and the orders that wait for
- * them. Books are never deleted, so a component can keep per-book state in a table of its own. What most events need is in the
- * book's record of two cache lines, whose public columns belong to the policy.
+ * them. Books are never deleted, so a component can keep per-book state in a table of its own. What most events need is
+ * in the book's record of two cache lines, whose public columns belong to the policy.
  */
 public final class Books {
     private static final RowLayout LAYOUT = KeyedRows.createLayout();

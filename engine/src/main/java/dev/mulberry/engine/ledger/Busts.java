@@ -10,8 +10,8 @@ import dev.mulberry.engine.state.StateStore;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The shard's busted fills, one row each, for good. A bust changes no balance. Sites that do not reach each other can each bust
- * one fill, and all keep the bust that comes first in the history. See journal/decisions/trade-busts.md.
+ * The shard's busted fills, one row each, for good. A bust changes no balance. Sites that do not reach each other can
+ * each bust one fill, and all keep the bust that comes first in the history. See journal/decisions/trade-busts.md.
  */
 public final class Busts extends KeyedRows {
     public static final int FIRST_RULES_VERSION = 6;

@@ -6,9 +6,10 @@ import dev.mulberry.engine.state.SmallTable;
 import dev.mulberry.engine.state.StateStore;
 
 /**
- * The postings that the closes of rules version 6 have ended, as one timestamp for each site's log. A site that has applied such a close
- * neither fills these postings nor moves their quota, whatever its own rules version. Its log thus proves that it has stopped all of them,
- * as it would for each by acknowledging a cancel. See journal/decisions/close-without-pending-cancels.md.
+ * The postings that the closes of rules version 6 have ended, as one timestamp for each site's log. A site that has
+ * applied such a close neither fills these postings nor moves their quota, whatever its own rules version. Its log thus
+ * proves that it has stopped all of them, as it would for each by acknowledging a cancel. See
+ * journal/decisions/close-without-pending-cancels.md.
  */
 public final class CloseWatermarks {
     private final SmallTable watermarks;

@@ -7,8 +7,9 @@ import dev.mulberry.engine.site.QuoteProtections;
 import dev.mulberry.engine.state.CacheLineLoader;
 
 /**
- * Loads the rows that the venue controls read when an order meets the best posting of its book. It extends the passes of
- * {@link RowPrefetcher}, and likewise only reads. An order without a firm costs one read, unless a dealer is protected.
+ * Loads the rows that the venue controls read when an order meets the best posting of its book. It extends the passes
+ * of {@link RowPrefetcher}, and likewise only reads. An order without a firm costs one read, unless a dealer is
+ * protected.
  */
 final class ControlPrefetcher {
     private final CacheLineLoader loader;

@@ -132,8 +132,8 @@ public final class Escrow {
     }
 
     /**
-     * Returns the instrument's minimum fill quantity for this posting, or 0. Every share, reserve and move is 0 or at least this, so
-     * the remainder is too, whatever the sites fill concurrently.
+     * Returns the instrument's minimum fill quantity for this posting, or 0. Every share, reserve and move is 0 or at
+     * least this, so the remainder is too, whatever the sites fill concurrently.
      */
     public long getMinFillQuantity(int posting) {
         return postings.getMinQuantity(posting) == 0 ? 0 : lots.getMinFillQuantity(posting);
@@ -145,8 +145,9 @@ public final class Escrow {
     }
 
     /**
-     * Returns the largest valid fill of up to {@code orderQuantity} from a share of {@code available}, or 0. A fill that is reduced to
-     * leave the minimum fill quantity is the order's last, so it must reach {@code requiredQuantity}.
+     * Returns the largest valid fill of up to {@code orderQuantity} from a share of {@code available}, or 0. A fill
+     * that is reduced to leave the minimum fill quantity is the order's last, so it must reach
+     * {@code requiredQuantity}.
      */
     public long computeFillQuantity(int posting, long available, long orderQuantity, long requiredQuantity) {
         long quantity = Math.min(orderQuantity, available);
@@ -189,14 +190,17 @@ public final class Escrow {
         setFlag(posting, Postings.FLAG_WITHDRAWN, true);
     }
 
-    /** Returns whether this site's balances are still its lost predecessor's, until {@link #applyTransitions} removes them. */
+    /**
+     * Returns whether this site's balances are still its lost predecessor's, until {@link #applyTransitions} removes
+     * them.
+     */
     public boolean hasPredecessorBalances(int posting) {
         return transitions.hasClosure(localSite, Cells.getInt(getAddress(posting), Postings.TRANSITION_COUNT));
     }
 
     /**
-     * Brings a posting that was not obtained from {@link #findPosting} up to date. This site's share can only grow, unless it
-     * {@link #hasPredecessorBalances}.
+     * Brings a posting that was not obtained from {@link #findPosting} up to date. This site's share can only grow,
+     * unless it {@link #hasPredecessorBalances}.
      */
     public void applyTransitions(int posting) {
         int seenCount = Cells.getInt(getAddress(posting), Postings.TRANSITION_COUNT);
@@ -358,7 +362,9 @@ public final class Escrow {
         }
     }
 
-    /** Halves a reserve between the custodian's peers in whole lots, unless a half would be below the posting's minimum. */
+    /**
+     * Halves a reserve between the custodian's peers in whole lots, unless a half would be below the posting's minimum.
+     */
     private void divideReserve(int posting, int custodian) {
         long reserve = getReserve(posting, custodian);
         long roundedHalf = lots.roundDownToLot(posting, reserve / 2);
@@ -398,7 +404,9 @@ public final class Escrow {
         return offered;
     }
 
-    /** Checks the equation of the balances that start at address {@code balances}, and returns the remaining quantity. */
+    /**
+     * Checks the equation of the balances that start at address {@code balances}, and returns the remaining quantity.
+     */
     private long verifyBalances(int posting, long balances) {
         long remaining = 0;
         for (int balance = SHARES; balance < LOCKED_SHARE; balance++) {

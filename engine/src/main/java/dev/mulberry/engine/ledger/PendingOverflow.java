@@ -11,9 +11,10 @@ import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.Table;
 
 /**
- * Keeps every operation of {@link PendingRequests} constant, however many requests name one target. A request whose target
- * already has a row there <em>overflows</em>: it gets a key of its own instead of lengthening that hash chain. This table has
- * one row for each target of such requests, with what a walk over them would find. See journal/decisions/pending-requests.md.
+ * Keeps every operation of {@link PendingRequests} constant, however many requests name one target. A request whose
+ * target already has a row there <em>overflows</em>: it gets a key of its own instead of lengthening that hash chain.
+ * This table has one row for each target of such requests, with what a walk over them would find. See
+ * journal/decisions/pending-requests.md.
  */
 final class PendingOverflow extends RequestRows {
     /** A target has one list of waiting cancels for each posting site that they can name. */
@@ -58,7 +59,9 @@ final class PendingOverflow extends RequestRows {
         return target != NO_ROW && table.getInt(target, TOMBSTONE_COUNT) > 0;
     }
 
-    /** Returns the oldest waiting cancel of the row {@code target} that names {@code postingSite}, or {@code NO_ROW}. */
+    /**
+     * Returns the oldest waiting cancel of the row {@code target} that names {@code postingSite}, or {@code NO_ROW}.
+     */
     int findOldestWaitingCancel(int target, int postingSite) {
         int list = target * LISTS_PER_TARGET + postingSite;
         return waitingCancels.getSize(list) == 0 ? NO_ROW : waitingCancels.getHead(list);

@@ -26,7 +26,10 @@ import java.util.stream.IntStream;
  * <p>At most a reduction and one other request have the key of their target. {@link PendingOverflow} tracks the rest.
  */
 public final class PendingRequests extends RequestRows {
-    /** From this version, a new home allows for what its lost predecessor may have done, and keeps the order of its amends. */
+    /**
+     * From this version, a new home allows for what its lost predecessor may have done, and keeps the order of its
+     * amends.
+     */
     public static final int INHERITANCE_RULES_VERSION = 5;
 
     public static final int KIND_CANCEL = 1;
@@ -47,7 +50,10 @@ public final class PendingRequests extends RequestRows {
 
     private static final int EXCLUDED_SITES_SHIFT = LOGGED_SITES_SHIFT + MAX_SITE_COUNT;
 
-    /** Under earlier rules, all requests of a target share its key, and their order in that chain decides that of events. */
+    /**
+     * Under earlier rules, all requests of a target share its key, and their order in that chain decides that of
+     * events.
+     */
     private static final int BOUNDED_WORK_RULES_VERSION = 4;
 
     private static final RowLayout LAYOUT = createLayout();
@@ -85,7 +91,10 @@ public final class PendingRequests extends RequestRows {
     /** By (acknowledging site, origin): rows of (request, index). Each holds a live request at most once. */
     private final RowQueue[] waitQueues = new RowQueue[MAX_SITE_COUNT * MAX_SITE_COUNT];
 
-    /** For each wait queue, a lower bound of its first index, so that most acknowledgements load no queue. Not part of the state. */
+    /**
+     * For each wait queue, a lower bound of its first index, so that most acknowledgements load no queue. Not part of
+     * the state.
+     */
     private final long[] minWaitIndexes = new long[MAX_SITE_COUNT * MAX_SITE_COUNT];
 
     PendingRequests(
@@ -184,7 +193,9 @@ public final class PendingRequests extends RequestRows {
                 table.getInt(request, FIRST_OWNER), table.getInt(request, TRANSITION_COUNT));
     }
 
-    /** Returns whether the site that had to give the next answer is lost. It may have given one that no survivor holds. */
+    /**
+     * Returns whether the site that had to give the next answer is lost. It may have given one that no survivor holds.
+     */
     public boolean isInherited(int request) {
         return controls.getRulesVersion() >= INHERITANCE_RULES_VERSION
                 && transitions.hasClosure(table.getInt(request, FIRST_OWNER), table.getInt(request, TRANSITION_COUNT));
@@ -259,7 +270,10 @@ public final class PendingRequests extends RequestRows {
         return !reviewQueue.isEmpty() || unfinishedAcknowledgements != Sites.EMPTY_SET;
     }
 
-    /** Returns the next request to review, or {@code NO_ROW} if it has ended or changed its owner since, or is yet to be found. */
+    /**
+     * Returns the next request to review, or {@code NO_ROW} if it has ended or changed its owner since, or is yet to be
+     * found.
+     */
     public int takeQueuedReview() {
         if (reviewQueue.isEmpty()) {
             applyAcknowledgement(Integer.numberOfTrailingZeros(unfinishedAcknowledgements));
@@ -295,7 +309,10 @@ public final class PendingRequests extends RequestRows {
         }
     }
 
-    /** Queues the amends that a closure has passed to this site: the started reductions, and then the others in log order. */
+    /**
+     * Queues the amends that a closure has passed to this site: the started reductions, and then the others in log
+     * order.
+     */
     void queueInheritedAmends() {
         IntStream.rangeClosed(NO_ROW + 1, getLastRow())
                 .filter(request -> isLive(request)
@@ -405,7 +422,10 @@ public final class PendingRequests extends RequestRows {
         table.set(request, PRICE, Protocol.UNCHANGED);
     }
 
-    /** Queues the reviews of a bounded number of the requests that {@code site} has acknowledged. Later steps queue the rest. */
+    /**
+     * Queues the reviews of a bounded number of the requests that {@code site} has acknowledged. Later steps queue the
+     * rest.
+     */
     void applyAcknowledgement(int site) {
         int remainingCount = controls.getRulesVersion() >= BOUNDED_WORK_RULES_VERSION
                 ? WorkBudget.MAX_ROWS_PER_LOOP

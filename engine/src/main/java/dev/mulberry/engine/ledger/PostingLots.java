@@ -7,8 +7,9 @@ import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.Table;
 
 /**
- * The lot size and the minimum fill quantity under which each posting was accepted. Sites learn an instrument's rules at different moments, so a change that every
- * ledger makes without an event may use only the values in the log of the posting's site.
+ * The lot size and the minimum fill quantity under which each posting was accepted. Sites learn an instrument's rules
+ * at different moments, so a change that every ledger makes without an event may use only the values in the log of the
+ * posting's site.
  */
 public final class PostingLots {
     /** By instrument and origin. Entries are never removed, so a venue without lots is one in which this is empty. */

@@ -153,7 +153,10 @@ public final class Postings extends RequestRows {
         return posting;
     }
 
-    /** Names the likely posting of the next event, so that the ledger need not search the index. A free row matches no key. */
+    /**
+     * Names the likely posting of the next event, so that the ledger need not search the index. A free row matches no
+     * key.
+     */
     public void setExpectedPosting(int posting) {
         expectedPosting = posting;
     }
@@ -205,7 +208,9 @@ public final class Postings extends RequestRows {
         return Cells.get(getAddress(posting), MIN_QUANTITY);
     }
 
-    /** Returns the site that logged the posting. Unlike the home, it is part of the posting's name and never changes. */
+    /**
+     * Returns the site that logged the posting. Unlike the home, it is part of the posting's name and never changes.
+     */
     public int getPostingSite(int posting) {
         return (Cells.getInt(getAddress(posting), FLAGS) >> POSTING_SITE_SHIFT) & SITE_MASK;
     }

@@ -112,7 +112,10 @@ public final class Request {
         return this;
     }
 
-    /** Hashes what makes two requests with one id different. It equals {@link #hashRules4Arguments} for an amend or a cancel. */
+    /**
+     * Hashes what makes two requests with one id different. It equals {@link #hashRules4Arguments} for an amend or a
+     * cancel.
+     */
     public long hashArguments(int templateId) {
         long options = ((long) timeoutMillis << Integer.SIZE) | Integer.toUnsignedLong(priceProtectionBps);
         long hash = hashRules4Arguments(templateId);

@@ -21,8 +21,8 @@ import java.util.Arrays;
  * <em>chosen</em> by a peer's IMPORTED event that covers it and precedes that peer's fence vote. A fence needs both
  * votes; whoever has them has all such IMPORTED events too, so the moves still undecided are void at every site.
  *
- * <p>A fence also waits until each voter has acknowledged the other's vote. Otherwise a voter could sell reclaimed quota
- * and be lost together with its vote, and the custodian would sell that quota again.
+ * <p>A fence also waits until each voter has acknowledged the other's vote. Otherwise a voter could sell reclaimed
+ * quota and be lost together with its vote, and the custodian would sell that quota again.
  */
 public final class Reserves {
     /** The recipient of a park. */
@@ -52,7 +52,10 @@ public final class Reserves {
     /** By custodian. Bounded, because a custodian that reaches no peer logs no move. */
     private final RowQueue[] undecidedMoves = new RowQueue[MAX_SITE_COUNT];
 
-    /** By custodian, a lower bound of its undecided moves' indexes, so that most acknowledgements load no queue. Not part of the state. */
+    /**
+     * By custodian, a lower bound of its undecided moves' indexes, so that most acknowledgements load no queue. Not
+     * part of the state.
+     */
     private final long[] minMoveIndexes = new long[MAX_SITE_COUNT];
 
     private final OriginLogs logs;
@@ -175,7 +178,9 @@ public final class Reserves {
         }
     }
 
-    /** Until it votes for a join, {@code lostSite} needs no peer to release its reserve, so it may have sold all of it. */
+    /**
+     * Until it votes for a join, {@code lostSite} needs no peer to release its reserve, so it may have sold all of it.
+     */
     void applyProxyJoinVote(int lostSite) {
         escrow.beginTransition(lostSite, Transitions.KIND_RESERVE_RELEASE);
     }

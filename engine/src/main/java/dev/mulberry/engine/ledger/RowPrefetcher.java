@@ -10,8 +10,8 @@ import dev.mulberry.engine.state.RequestRows;
 import dev.mulberry.engine.state.SumTrees;
 
 /**
- * Loads the rows that a batch of commands and events will need. All lookups advance by one reference per pass, so that the cache misses
- * of a pass overlap. It only reads, so any key is safe.
+ * Loads the rows that a batch of commands and events will need. All lookups advance by one reference per pass, so that
+ * the cache misses of a pass overlap. It only reads, so any key is safe.
  */
 public final class RowPrefetcher {
     /** The posting's row alone. */

@@ -76,7 +76,9 @@ public record ShardState(
         return contacts.getMaxRoundTripNanos(getLocalSite(), controls.getRulesVersion());
     }
 
-    /** Returns whether the current entry's work is limited by {@link #budget}. Earlier rules count steps of any size. */
+    /**
+     * Returns whether the current entry's work is limited by {@link #budget}. Earlier rules count steps of any size.
+     */
     public boolean hasRowBudget() {
         return controls.getRulesVersion() >= WorkBudget.FIRST_RULES_VERSION;
     }
@@ -87,7 +89,9 @@ public record ShardState(
                 && (contacts.getAvailableSites() & Sites.getPeerSet(getLocalSite())) != Sites.EMPTY_SET;
     }
 
-    /** Returns false if the client firm may certainly trade every posting, so that the sums of a book are exact for it. */
+    /**
+     * Returns false if the client firm may certainly trade every posting, so that the sums of a book are exact for it.
+     */
     public boolean mayBlockFirm(int clientFirmId) {
         return controls.getCounterparties().mayBlockFirm(clientFirmId);
     }

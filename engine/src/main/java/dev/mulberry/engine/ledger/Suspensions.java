@@ -16,7 +16,10 @@ public final class Suspensions {
         this.log = log;
     }
 
-    /** Returns whether, as of the current entry, the site that logged {@code posting} has been silent for its suspension timeout. */
+    /**
+     * Returns whether, as of the current entry, the site that logged {@code posting} has been silent for its suspension
+     * timeout.
+     */
     public boolean isOverdue(int posting) {
         long timeoutNanos = getTimeoutNanos(posting);
         return timeoutNanos > 0

@@ -5,8 +5,8 @@ import dev.mulberry.engine.idempotency.RequestTable;
 import dev.mulberry.protocol.Reason;
 
 /**
- * Applies a tombstone, the cancel of a target that its site does not know: checks whether this site has logged the target,
- * and keeps it from running here later. See journal/decisions/cancel-answers.md.
+ * Applies a tombstone, the cancel of a target that its site does not know: checks whether this site has logged the
+ * target, and keeps it from running here later. See journal/decisions/cancel-answers.md.
  */
 public final class Tombstones {
     /** Under earlier rules no site checks the target, and UNKNOWN_TARGET proves nothing. */
@@ -28,7 +28,10 @@ public final class Tombstones {
         state.requests().getRemoteIds().addTombstone(tombstone.getAccountId(), tombstone.getTargetRequestId());
     }
 
-    /** A replacement site can import a tombstone before its predecessor's events of the target, so its entry is no proof. */
+    /**
+     * A replacement site can import a tombstone before its predecessor's events of the target, so its entry is no
+     * proof.
+     */
     private Reason checkTarget(Event tombstone) {
         if (state.membership().isJoining()) {
             return Reason.OUTCOME_UNKNOWN;

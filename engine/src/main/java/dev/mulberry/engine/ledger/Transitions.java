@@ -8,8 +8,8 @@ import dev.mulberry.engine.state.Table;
 /**
  * The log of the changes that concern every posting at once.
  *
- * <p>None may scan the shard in one step. So each row remembers how many transitions it has seen and catches up when
- * it is next used, and a background scan visits the rest. The log grows by one cell per partition or lost site.
+ * <p>None may scan the shard in one step. So each row remembers how many transitions it has seen and catches up when it
+ * is next used, and a background scan visits the rest. The log grows by one cell per partition or lost site.
  */
 public final class Transitions {
     /** The site's reserve goes to its peers. */

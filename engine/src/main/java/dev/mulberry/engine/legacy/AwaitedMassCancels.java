@@ -16,8 +16,9 @@ import dev.mulberry.engine.state.RowScan;
 import dev.mulberry.engine.state.Treaps;
 
 /**
- * By scope, the mass cancels that were sent ahead, and of which this site has neither logged nor imported a copy. They also cover the
- * postings that are imported meanwhile. This site's log cannot show that a posting or order follows one, so none may start within its limit.
+ * By scope, the mass cancels that were sent ahead, and of which this site has neither logged nor imported a copy. They
+ * also cover the postings that are imported meanwhile. This site's log cannot show that a posting or order follows one,
+ * so none may start within its limit.
  */
 final class AwaitedMassCancels extends RequestRows {
     /** In place of an acceptance timestamp. It is above every other. */
@@ -34,7 +35,9 @@ final class AwaitedMassCancels extends RequestRows {
     private static final RowLayout SCOPE_LAYOUT = createLayout();
     private static final int TREE_ROOT = SCOPE_LAYOUT.addInt();
 
-    /** The highest acceptance timestamp of the scope's mass cancels that have no row because of {@link #MAX_ROW_COUNT}. */
+    /**
+     * The highest acceptance timestamp of the scope's mass cancels that have no row because of {@link #MAX_ROW_COUNT}.
+     */
     private static final int EVICTED_TIMESTAMP = SCOPE_LAYOUT.addLong();
 
     private static final RowLayout ROW_LAYOUT = createLayout();
@@ -107,7 +110,10 @@ final class AwaitedMassCancels extends RequestRows {
         return row == NO_ROW ? ABSENT : getAcceptanceTimestamp(row);
     }
 
-    /** Returns the row of the scope's latest mass cancel if its limit includes {@code timestamp}, and otherwise {@code NO_ROW}. */
+    /**
+     * Returns the row of the scope's latest mass cancel if its limit includes {@code timestamp}, and otherwise
+     * {@code NO_ROW}.
+     */
     int findCoveringRow(int accountId, int instrumentId, long timestamp) {
         long minAcceptanceTimestamp = timestamp - MAX_CLOCK_DIFFERENCE_NANOS;
         int row = highestTimestamp < minAcceptanceTimestamp ? NO_ROW : findLatestRow(accountId, instrumentId);
@@ -122,7 +128,10 @@ final class AwaitedMassCancels extends RequestRows {
         return -trees.getMajorKey(row);
     }
 
-    /** Returns whether the posting or order {@code request} must be refused, because an awaited mass cancel would end it. */
+    /**
+     * Returns whether the posting or order {@code request} must be refused, because an awaited mass cancel would end
+     * it.
+     */
     boolean blocksRequest(Request request) {
         return !hasRefusalEnded(highestTimestamp)
                 && (blocksScope(request.accountId, request.instrumentId)

@@ -13,8 +13,9 @@ import dev.mulberry.engine.state.RowQueue;
 import dev.mulberry.protocol.RequestIdOrder;
 
 /**
- * Keeps out of their books, without cancelling them, the postings that a mass cancel of rules version 5 covers unless it is a repeat. Only a site that is
- * partitioned may know of the first copy, so the decision waits until every site has acknowledged the mass cancel.
+ * Keeps out of their books, without cancelling them, the postings that a mass cancel of rules version 5 covers unless
+ * it is a repeat. Only a site that is partitioned may know of the first copy, so the decision waits until every site
+ * has acknowledged the mass cancel.
  */
 public final class HeldPostings {
     private final Postings postings;
@@ -27,7 +28,10 @@ public final class HeldPostings {
     /** The scopes that wait for other sites. A scope has at most one row in the two queues. */
     private final RowQueue undecidedScopes;
 
-    /** The scopes that wait only for the sweep of their account. They are reviewed in turn, because an account can prolong its sweep. */
+    /**
+     * The scopes that wait only for the sweep of their account. They are reviewed in turn, because an account can
+     * prolong its sweep.
+     */
     private final RowQueue decidableScopes;
 
     public HeldPostings(ShardState state) {
@@ -41,7 +45,10 @@ public final class HeldPostings {
         decidableScopes = new RowQueue(state.store(), "heldPostings.decidableScopes", 1);
     }
 
-    /** Holds {@code posting}, and returns true, if each mass cancel that covers it does so provisionally and has an earlier id. */
+    /**
+     * Holds {@code posting}, and returns true, if each mass cancel that covers it does so provisionally and has an
+     * earlier id.
+     */
     public boolean tryHoldPosting(int posting) {
         int instrumentScope = findScope(posting, postings.getInstrumentId(posting));
         int accountScope = findScope(posting, ALL_INSTRUMENTS);
@@ -76,7 +83,10 @@ public final class HeldPostings {
         return !decidableScopes.isEmpty() || mustMoveFirstScope();
     }
 
-    /** Reviews the first scope of each queue. Returns the scope that it has decided, whose account needs a sweep, or {@code NO_ROW}. */
+    /**
+     * Reviews the first scope of each queue. Returns the scope that it has decided, whose account needs a sweep, or
+     * {@code NO_ROW}.
+     */
     public int decideNextScope() {
         if (mustMoveFirstScope()) {
             requeueScope((int) undecidedScopes.removeHead());
@@ -95,7 +105,9 @@ public final class HeldPostings {
         return scope;
     }
 
-    /** A postponed scope waits for a later mass cancel than the one that queued it, and must not block the other scopes. */
+    /**
+     * A postponed scope waits for a later mass cancel than the one that queued it, and must not block the other scopes.
+     */
     private boolean mustMoveFirstScope() {
         if (undecidedScopes.isEmpty()) {
             return false;

@@ -13,12 +13,13 @@ import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.Table;
 
 /**
- * The mass cancels that {@link Rules5CancelScopes} has merged while some site may lack them. A merged slot cannot tell that a site has applied each
- * of its mass cancels through another copy, and would then cover that site's next postings. A row lasts until every site has acknowledged
- * a copy, which follows any copy of its own, so that no imported copy is taken for a new mass cancel.
+ * The mass cancels that {@link Rules5CancelScopes} has merged while some site may lack them. A merged slot cannot tell
+ * that a site has applied each of its mass cancels through another copy, and would then cover that site's next
+ * postings. A row lasts until every site has acknowledged a copy, which follows any copy of its own, so that no
+ * imported copy is taken for a new mass cancel.
  *
- * <p>The rows of a scope form a list. A mass cancel that has ceased to cover a site's log never covers it again, so each site has a cursor
- * that only advances.
+ * <p>The rows of a scope form a list. A mass cancel that has ceased to cover a site's log never covers it again, so
+ * each site has a cursor that only advances.
  */
 final class MergedMassCancels {
     /** The number of long columns that this class uses in the row of a scope. */
@@ -47,7 +48,10 @@ final class MergedMassCancels {
     /** By site: the first row that may cover its log. */
     private final int cursorColumns;
 
-    /** By site: the highest limit of a merged mass cancel without a row that the site may lack. 0 before the first {@link #addMassCancel}. */
+    /**
+     * By site: the highest limit of a merged mass cancel without a row that the site may lack. 0 before the first
+     * {@link #addMassCancel}.
+     */
     private final int untrackedLimitColumns;
 
     MergedMassCancels(
@@ -70,7 +74,9 @@ final class MergedMassCancels {
         untrackedLimitColumns = cursorColumns + MAX_SITE_COUNT;
     }
 
-    /** Precedes the merge of a mass cancel. {@code mergedLimit} is the highest limit of those that are merged already. */
+    /**
+     * Precedes the merge of a mass cancel. {@code mergedLimit} is the highest limit of those that are merged already.
+     */
     void addMassCancel(int scope, long requestId, long limit, long[] copyIndexes, long mergedLimit) {
         int row = rows.insertRow(scopes.getFirstKey(scope), requestId);
         table.set(row, LIMIT, limit);
@@ -102,7 +108,10 @@ final class MergedMassCancels {
         }
     }
 
-    /** Returns whether {@code site} has applied each merged mass cancel whose limit includes its last event. It advances the site's cursor. */
+    /**
+     * Returns whether {@code site} has applied each merged mass cancel whose limit includes its last event. It advances
+     * the site's cursor.
+     */
     boolean checkAppliedAll(int scope, int site) {
         long untrackedLimit = scopeTable.get(scope, untrackedLimitColumns + site);
         if (untrackedLimit == 0 || logs.getLastTimestamp(site) <= untrackedLimit) {

@@ -21,9 +21,10 @@ import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.Table;
 
 /**
- * Applies a close or disable from before rules version 6: it withdraws what each site accepted before it had the change, except what is stamped
- * over 1 s after the operator gave it. That holds even if this site takes the change for a repeat of one that it has run, and for postings
- * that it imports after the change has ended. A site logs CUTOFFS_APPLIED before its first posting that follows a change.
+ * Applies a close or disable from before rules version 6: it withdraws what each site accepted before it had the
+ * change, except what is stamped over 1 s after the operator gave it. That holds even if this site takes the change for
+ * a repeat of one that it has run, and for postings that it imports after the change has ended. A site logs
+ * CUTOFFS_APPLIED before its first posting that follows a change.
  */
 public final class OperatorWatermarks {
     public static final int FIRST_RULES_VERSION = 5;
@@ -42,7 +43,10 @@ public final class OperatorWatermarks {
     private final EventLog log;
     private final WithdrawalSweep sweep;
 
-    /** By account and operator's site, the latest change that cancels postings. A site that has it also has the earlier ones. */
+    /**
+     * By account and operator's site, the latest change that cancels postings. A site that has it also has the earlier
+     * ones.
+     */
     private final KeyedRows changes;
 
     /** By site and operator's site, the sequence number of the last change that the site's log names. */
@@ -51,7 +55,9 @@ public final class OperatorWatermarks {
     /** By operator's site, that of the last change that this site has applied. */
     private final SmallTable appliedSequences;
 
-    /** The changes that unstamped entries applied. Only a stamped one shows the time, and whether clocks were set back. */
+    /**
+     * The changes that unstamped entries applied. Only a stamped one shows the time, and whether clocks were set back.
+     */
     private final RowQueue reviews;
 
     private final Scalar highestLimit;
@@ -175,7 +181,10 @@ public final class OperatorWatermarks {
         }
     }
 
-    /** Returns the highest timestamp that {@code change} covers at the end of the log of {@code site}, or 0 if that log names it. */
+    /**
+     * Returns the highest timestamp that {@code change} covers at the end of the log of {@code site}, or 0 if that log
+     * names it.
+     */
     private long findRemoteLimit(int change, int site) {
         boolean isLogged = loggedSequences.get(site, (int) changes.getSecondKey(change))
                 >= changes.getTable().get(change, SEQUENCE);

@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * The parts of snapshot formats 1 and 2, which identify them by position. Such a snapshot starts with a layout hash and a
- * table of one column that holds the scalars and the cells of the small tables. The other tables follow.
+ * The parts of snapshot formats 1 and 2, which identify them by position. Such a snapshot starts with a layout hash and
+ * a table of one column that holds the scalars and the cells of the small tables. The other tables follow.
  */
 public record PositionalLayout(List<Part> parts) {
     public static final int LAST_FORMAT_VERSION = 2;

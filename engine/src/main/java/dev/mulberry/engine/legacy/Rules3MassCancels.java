@@ -18,13 +18,14 @@ import dev.mulberry.engine.state.RowQueue;
 import dev.mulberry.protocol.Protocol;
 
 /**
- * The mass cancels of rules versions 1 to 3, which cover the ids below their own. Older logs must replay to the same events.
+ * The mass cancels of rules versions 1 to 3, which cover the ids below their own. Older logs must replay to the same
+ * events.
  *
  * <p>The accepting site cancels every posting that it knows and its own orders. Each other site, when it imports the
  * event, cancels its own orders and any postings of its own that the first site did not know.
  *
- * <p>A target can still be in flight. Every site therefore remembers the mass cancel, rejects such a request when it arrives, and
- * cancels such a posting when it imports it: the posting's own site may be lost before it hears.
+ * <p>A target can still be in flight. Every site therefore remembers the mass cancel, rejects such a request when it
+ * arrives, and cancels such a posting when it imports it: the posting's own site may be lost before it hears.
  */
 public final class Rules3MassCancels {
     private static final int LATE_TARGET_RULES_VERSION = 3;

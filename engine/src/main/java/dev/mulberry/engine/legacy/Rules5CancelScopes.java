@@ -31,7 +31,10 @@ public final class Rules5CancelScopes {
     /** The first slots hold the latest mass cancels. Only the one in slot 0 can be provisional. */
     private static final int RECENT_SLOT_COUNT = 8;
 
-    /** Each further slot merges the older mass cancels that one set of sites has logged. One that all have logged needs none. */
+    /**
+     * Each further slot merges the older mass cancels that one set of sites has logged. One that all have logged needs
+     * none.
+     */
     private static final int SLOT_COUNT = RECENT_SLOT_COUNT + (1 << MAX_SITE_COUNT) - 2;
 
     private static final int NOT_RECENT = -1;
@@ -115,7 +118,10 @@ public final class Rules5CancelScopes {
         return scope != NO_ROW && merged.containsId(scope, requestId);
     }
 
-    /** Returns whether only other sites have accepted the recent mass cancel {@code requestId}, and it was accepted after {@code timestamp}. */
+    /**
+     * Returns whether only other sites have accepted the recent mass cancel {@code requestId}, and it was accepted
+     * after {@code timestamp}.
+     */
     boolean isRemoteAndAcceptedAfter(int scope, long requestId, long timestamp) {
         int slot = findRecent(scope, requestId);
         return slot != NOT_RECENT
@@ -124,7 +130,10 @@ public final class Rules5CancelScopes {
                 && table.get(scope, firstColumn + SLOT_LIMITS + slot) > timestamp + MAX_CLOCK_DIFFERENCE_NANOS;
     }
 
-    /** Counts the recent mass cancels that only this site has logged, and that were accepted within 1 s of {@code timestamp}. */
+    /**
+     * Counts the recent mass cancels that only this site has logged, and that were accepted within 1 s of
+     * {@code timestamp}.
+     */
     int countLocalCopiesNear(int scope, long timestamp) {
         int copyCount = 0;
         for (int slot = 0; scope != NO_ROW && slot < RECENT_SLOT_COUNT; slot++) {
@@ -185,7 +194,10 @@ public final class Rules5CancelScopes {
         table.set(scope, firstColumn + EARLY_COPY_ID, requestId);
     }
 
-    /** Passes to {@code consumer} the id and acceptance timestamp of each recent mass cancel that {@code site} has not acknowledged. */
+    /**
+     * Passes to {@code consumer} the id and acceptance timestamp of each recent mass cancel that {@code site} has not
+     * acknowledged.
+     */
     public void visitUnacknowledged(int scope, int site, LongLongConsumer consumer) {
         for (int slot = RECENT_SLOT_COUNT - 1; slot >= 0; slot--) {
             if (table.get(scope, slotIdColumns + slot) != 0 && !hasImportedCopy(scope, site, slot)) {
@@ -267,13 +279,18 @@ public final class Rules5CancelScopes {
         }
     }
 
-    /** Records that the last event of {@code origin} is a copy of a later rules version, which spares no held posting. */
+    /**
+     * Records that the last event of {@code origin} is a copy of a later rules version, which spares no held posting.
+     */
     void recordNewerCopy(int scope, int origin, long requestId) {
         addRepeat(scope, origin, requestId, /* limit= */ Long.MAX_VALUE);
         unlogged.recordApplication(scope, requestId);
     }
 
-    /** Applies the last event of {@code origin}, with which that site learnt of a mass cancel that this site already knows. */
+    /**
+     * Applies the last event of {@code origin}, with which that site learnt of a mass cancel that this site already
+     * knows.
+     */
     public void addCopy(int scope, int origin, long requestId, long ageMillis) {
         raiseWatermark(
                 scope,
@@ -406,7 +423,10 @@ public final class Rules5CancelScopes {
         return table.get(scope, firstColumn + FINAL_LIMIT) != 0 && requestId == table.get(scope, slotIdColumns);
     }
 
-    /** Returns the highest timestamp that a mass cancel covers, if it is {@code ageMillis} older than the last event of {@code origin}. */
+    /**
+     * Returns the highest timestamp that a mass cancel covers, if it is {@code ageMillis} older than the last event of
+     * {@code origin}.
+     */
     long computeLimit(int origin, long ageMillis) {
         return logs.getLastTimestamp(origin) - TimeUnit.MILLISECONDS.toNanos(ageMillis) + MAX_CLOCK_DIFFERENCE_NANOS;
     }

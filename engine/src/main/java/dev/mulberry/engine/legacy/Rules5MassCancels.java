@@ -95,7 +95,10 @@ public final class Rules5MassCancels {
         awaitedMassCancels = new AwaitedMassCancels(state);
     }
 
-    /** Returns whether a client's {@code request} runs under these rules. An awaited one has already had its effect under them. */
+    /**
+     * Returns whether a client's {@code request} runs under these rules. An awaited one has already had its effect
+     * under them.
+     */
     public boolean governsRequest(Request request) {
         return state.controls().getRulesVersion() < MassCancels.FIRST_RULES_VERSION || isAwaited(request);
     }
@@ -178,7 +181,10 @@ public final class Rules5MassCancels {
         }
     }
 
-    /** Returns whether the posting or order {@code request} must be refused, because an awaited mass cancel would end it. */
+    /**
+     * Returns whether the posting or order {@code request} must be refused, because an awaited mass cancel would end
+     * it.
+     */
     public boolean blocksRequest(Request request) {
         return awaitedMassCancels.blocksRequest(request);
     }
@@ -205,7 +211,10 @@ public final class Rules5MassCancels {
         return awaitedMassCancels.findAcceptanceTimestamp(request) != AwaitedMassCancels.ABSENT;
     }
 
-    /** Returns whether {@code request} may be a first copy that its own relayed copy has overtaken, and so is no reuse of its id. */
+    /**
+     * Returns whether {@code request} may be a first copy that its own relayed copy has overtaken, and so is no reuse
+     * of its id.
+     */
     private boolean mayBeOvertaken(Request request) {
         long minTimestamp = DeferralAges.readHybridTime(state.clock()) - MAX_COPY_DELAY_NANOS;
         return isAwaited(request)
@@ -214,7 +223,10 @@ public final class Rules5MassCancels {
                         scopes.findScope(request.accountId, request.instrumentId), request.requestId, minTimestamp);
     }
 
-    /** Returns whether this site cannot tell if it has applied {@code request}. Running it and ignoring it could both be wrong. */
+    /**
+     * Returns whether this site cannot tell if it has applied {@code request}. Running it and ignoring it could both be
+     * wrong.
+     */
     private boolean mayBeEvicted(Request request) {
         return request.requestId != UNSOLICITED
                 && ids.mayBeEvicted(request.accountId, request.requestId)
@@ -296,7 +308,10 @@ public final class Rules5MassCancels {
         sweep.startSweep(event.getAccountId());
     }
 
-    /** Covers what this site stamped before clocks were set back, for a mass cancel that it imported without a valid clock. */
+    /**
+     * Covers what this site stamped before clocks were set back, for a mass cancel that it imported without a valid
+     * clock.
+     */
     private void reviewSetback(Request request) {
         long limit = DeferralAges.readHybridTime(state.clock())
                 - TimeUnit.MILLISECONDS.toNanos(request.ageMillis)
@@ -321,7 +336,10 @@ public final class Rules5MassCancels {
         }
     }
 
-    /** Returns whether the scope has applied {@code requestId} under these rules, even if {@link MassCancelIds} has evicted it. */
+    /**
+     * Returns whether the scope has applied {@code requestId} under these rules, even if {@link MassCancelIds} has
+     * evicted it.
+     */
     public boolean containsId(int accountId, long requestId, int instrumentId) {
         int scope = scopes.findScope(accountId, instrumentId);
         return rules5Scopes.hasRecentId(scope, requestId) || rules5Scopes.hasMergedId(scope, requestId);
@@ -355,8 +373,8 @@ public final class Rules5MassCancels {
     }
 
     /**
-     * Returns the earliest timestamp of a copy that this site may lack. An id that is the current time in microseconds has no earlier copy.
-     * A result that is too high only cancels postings that could have been held.
+     * Returns the earliest timestamp of a copy that this site may lack. An id that is the current time in microseconds
+     * has no earlier copy. A result that is too high only cancels postings that could have been held.
      */
     private long findEarliestMissingCopy(long copyTimestamp, long requestId) {
         long importedTimestamp = copyTimestamp;
@@ -402,7 +420,10 @@ public final class Rules5MassCancels {
         sweep.startSweep(request.accountId);
     }
 
-    /** A watermark keeps the id that first raised it, and a merged slot's may be one that the posting's site had already applied. */
+    /**
+     * A watermark keeps the id that first raised it, and a merged slot's may be one that the posting's site had already
+     * applied.
+     */
     private boolean coverLastEvent(int scope, int origin) {
         if (datesFromEarliestCopy()) {
             rules5Scopes.coverLastEventByRecent(scope, origin);
@@ -410,7 +431,9 @@ public final class Rules5MassCancels {
         return rules5Scopes.coverLastEvent(scope, origin);
     }
 
-    /** Withdraws {@code posted} if a logged mass cancel covers it. Its own site may be lost before it learns of that. */
+    /**
+     * Withdraws {@code posted} if a logged mass cancel covers it. Its own site may be lost before it learns of that.
+     */
     public void onImportedPosting(int origin, Event posted) {
         if (rules5Scopes.mayCoverTimestamp(posted.getTimestamp()) && coverByLoggedMassCancels(origin, posted)) {
             sweep.startSweep(posted.getAccountId());

@@ -6,8 +6,9 @@ import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.state.Table;
 
 /**
- * The provisional watermarks of each scope's latest mass cancel that was sent ahead, and of which this site has logged no copy. They are
- * dropped once this site has applied a copy, which sets its own, and become final if a site is lost first.
+ * The provisional watermarks of each scope's latest mass cancel that was sent ahead, and of which this site has logged
+ * no copy. They are dropped once this site has applied a copy, which sets its own, and become final if a site is lost
+ * first.
  */
 final class UnloggedMassCancels {
     /** The number of long columns that this class uses in the row of a scope. */

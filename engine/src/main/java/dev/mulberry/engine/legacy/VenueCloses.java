@@ -13,8 +13,9 @@ import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.engine.site.Controls;
 
 /**
- * Logs the closes from before rules version 6, once at each site. A close expires the site's waiting orders. One that cancels
- * postings also acts as a mass cancel of all accounts. Closes are numbered, so a replacement site repeats none of its predecessor's.
+ * Logs the closes from before rules version 6, once at each site. A close expires the site's waiting orders. One that
+ * cancels postings also acts as a mass cancel of all accounts. Closes are numbered, so a replacement site repeats none
+ * of its predecessor's.
  */
 public final class VenueCloses {
     private final ShardState state;

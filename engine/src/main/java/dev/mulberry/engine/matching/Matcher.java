@@ -23,8 +23,9 @@ public final class Matcher {
     public static final int MAX_SKIPPED_POSTINGS = 1024;
 
     /**
-     * The most fills with which an order may reach its minimum. Another site must import them in one command, or the loss of
-     * this site could leave the order below its minimum. A fill with its quota moves takes about 200 bytes at most.
+     * The most fills with which an order may reach its minimum. Another site must import them in one command, or the
+     * loss of this site could leave the order below its minimum. A fill with its quota moves takes about 200 bytes at
+     * most.
      */
     public static final int MAX_FILLS_TO_MINIMUM = 4096;
 
@@ -59,7 +60,10 @@ public final class Matcher {
         this.fillHandler = fillHandler;
     }
 
-    /** Fills as much of {@code order} up to {@code maxRank} as one step may, or nothing if it cannot reach {@code required}. */
+    /**
+     * Fills as much of {@code order} up to {@code maxRank} as one step may, or nothing if it cannot reach
+     * {@code required}.
+     */
     public MatchResult matchOrder(Order order, long maxRank, long required) {
         if (state.transitions().isScanPending() && !creditReclaimedReserves(order, maxRank)) {
             return MatchResult.SUSPENDED;
@@ -98,7 +102,8 @@ public final class Matcher {
     }
 
     /**
-     * Takes a posting out of the book's sums, ahead of the background work, if a mass cancel covers it or its suspension timeout has passed. Returns whether it did.
+     * Takes a posting out of the book's sums, ahead of the background work, if a mass cancel covers it or its
+     * suspension timeout has passed. Returns whether it did.
      */
     public boolean stopIfUntradable(int posting) {
         if (withdrawals.coversPosting(posting)) {
@@ -112,7 +117,10 @@ public final class Matcher {
         return true;
     }
 
-    /** Credits {@code posting} with its part of a reclaimed reserve ahead of the scan, so that no order passes over that quota. */
+    /**
+     * Credits {@code posting} with its part of a reclaimed reserve ahead of the scan, so that no order passes over that
+     * quota.
+     */
     public void creditReclaimedReserve(int posting) {
         if (state.hasRowBudget() && !escrow.hasPredecessorBalances(posting)) {
             escrow.applyTransitions(posting);
@@ -120,8 +128,8 @@ public final class Matcher {
     }
 
     /**
-     * Credits every posting that {@code order} could reach, including those of which this site held nothing. Returns false at the
-     * search limit; the order then waits for a longer search, or for the scan.
+     * Credits every posting that {@code order} could reach, including those of which this site held nothing. Returns
+     * false at the search limit; the order then waits for a longer search, or for the scan.
      */
     private boolean creditReclaimedReserves(Order order, long maxRank) {
         long remaining = order.getRemaining();
@@ -160,7 +168,10 @@ public final class Matcher {
         }
     }
 
-    /** Returns the number of fills that reach {@code target}, or 0 if the walk ends first. Logs them if {@code execute} is set. */
+    /**
+     * Returns the number of fills that reach {@code target}, or 0 if the walk ends first. Logs them if {@code execute}
+     * is set.
+     */
     private int walkPostings(Order order, long maxRank, long target, int maxFillCount, boolean execute) {
         walkResult = MatchResult.COMPLETE;
         passedBlockedPosting = false;

@@ -51,7 +51,10 @@ public final class Order {
         day = isDay;
     }
 
-    /** Sets how long the order waits, and for which prices. A negative {@code newPriceProtectionBps} selects the default. */
+    /**
+     * Sets how long the order waits, and for which prices. A negative {@code newPriceProtectionBps} selects the
+     * default.
+     */
     public void setWaitTerms(int newQuotaWaitMillis, int newPriceProtectionBps) {
         quotaWaitMillis = newQuotaWaitMillis;
         priceProtectionBps = newPriceProtectionBps < 0 ? IMPLIED_PRICE_PROTECTION_BPS : newPriceProtectionBps;
@@ -109,7 +112,10 @@ public final class Order {
         return quotaWaitMillis * ShardClock.NANOS_PER_MILLI;
     }
 
-    /** Returns the highest rank that is within both the order's limit and its price protection bound of {@code referenceRank}. */
+    /**
+     * Returns the highest rank that is within both the order's limit and its price protection bound of
+     * {@code referenceRank}.
+     */
     public long computeProtectedRank(long referenceRank) {
         if (referenceRank >= limitRank || !hasPriceProtection()) {
             return limitRank;

@@ -12,8 +12,8 @@ import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.ledger.Suspensions;
 
 /**
- * Adds to an order's events the best price that the order could have had at any site, as far as this site knows. It changes no
- * state and spends no budget, so it cannot change a match. See journal/decisions/order-record.md.
+ * Adds to an order's events the best price that the order could have had at any site, as far as this site knows. It
+ * changes no state and spends no budget, so it cannot change a match. See journal/decisions/order-record.md.
  */
 public final class PriceEvidence {
     private static final int MAX_SKIPPED_POSTINGS = 64;

@@ -4,8 +4,9 @@ import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.state.WorkBudget;
 
 /**
- * Bounds each walk over a book's postings during one search, and charges the visited rows to the work budget. A search is the few
- * walks with which one order matches and plans its request, or one grant moves quota. Valid during one step, so not part of the state.
+ * Bounds each walk over a book's postings during one search, and charges the visited rows to the work budget. A search
+ * is the few walks with which one order matches and plans its request, or one grant moves quota. Valid during one step,
+ * so not part of the state.
  */
 public final class SearchLimit {
     /** Enough for almost every order, and so little that every command of an entry can have it. */
@@ -30,7 +31,9 @@ public final class SearchLimit {
         removedRowCount = 0;
     }
 
-    /** Returns whether a walk that has visited {@code visitedCount} rows may visit another, and charges that row if so. */
+    /**
+     * Returns whether a walk that has visited {@code visitedCount} rows may visit another, and charges that row if so.
+     */
     public boolean tryVisitRow(int visitedCount) {
         if (visitedCount >= maxWalkRows && state.hasRowBudget()) {
             reached = true;
@@ -44,7 +47,10 @@ public final class SearchLimit {
         removedRowCount++;
     }
 
-    /** Returns how many visited rows this search took out of their book. They are another account's work, and are visited once. */
+    /**
+     * Returns how many visited rows this search took out of their book. They are another account's work, and are
+     * visited once.
+     */
     public int getRemovedRowCount() {
         return removedRowCount;
     }

@@ -125,7 +125,9 @@ public final class WaitingOrders extends RequestRows {
         table.set(row, PROTECTION_END_NANOS, timeNanos);
     }
 
-    /** Returns the shard time since which the order waits for allowance of its firm's daily limit, or {@link #NEVER}. */
+    /**
+     * Returns the shard time since which the order waits for allowance of its firm's daily limit, or {@link #NEVER}.
+     */
     public long getAllowanceWaitNanos(int row) {
         return NEVER - table.get(row, ALLOWANCE_WAIT_NANOS);
     }
@@ -143,7 +145,10 @@ public final class WaitingOrders extends RequestRows {
         table.setInt(row, SUSPENDED, suspended ? 1 : 0);
     }
 
-    /** Returns the order at which the book's review continues, or {@code NO_ROW}. Removing that order advances the cursor. */
+    /**
+     * Returns the order at which the book's review continues, or {@code NO_ROW}. Removing that order advances the
+     * cursor.
+     */
     public int getReviewCursor(int book) {
         return (int) bookTotals.get(book, BOOK_REVIEW_CURSOR);
     }
@@ -207,7 +212,9 @@ public final class WaitingOrders extends RequestRows {
         return table.get(row, EXPIRY_NANOS);
     }
 
-    /** Returns the elapsed time at which the order's last attempt is due. An order of earlier rules has only its expiry. */
+    /**
+     * Returns the elapsed time at which the order's last attempt is due. An order of earlier rules has only its expiry.
+     */
     public long getDeadlineNanos(int row) {
         return Math.max(table.get(row, DEADLINE_NANOS), getExpiryNanos(row));
     }

@@ -5,8 +5,9 @@ import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.state.Table;
 
 /**
- * Limits the rate at which one account's orders spend the work budget on long searches and timers. Each account has a virtual clock
- * that its work advances. While that clock is ahead, the account's further work is scheduled later, so other accounts' goes first.
+ * Limits the rate at which one account's orders spend the work budget on long searches and timers. Each account has a
+ * virtual clock that its work advances. While that clock is ahead, the account's further work is scheduled later, so
+ * other accounts' goes first.
  */
 final class AccountPacer {
     /** A row takes about 80 ns, so an account gets about a sixth of a thread. */
@@ -38,7 +39,10 @@ final class AccountPacer {
         return delayNanos - delayNanos % ShardClock.NANOS_PER_MILLI;
     }
 
-    /** Advances the account's clock by {@code rowCount} rows. A negative count returns rows that were charged in advance. */
+    /**
+     * Advances the account's clock by {@code rowCount} rows. A negative count returns rows that were charged in
+     * advance.
+     */
     void chargeRows(int accountId, long rowCount) {
         long nanos = Math.max(virtualNanos.get(accountId, 0), clock.getShardTimeNanos()) + rowCount * NANOS_PER_ROW;
         virtualNanos.set(accountId, 0, nanos);

@@ -13,8 +13,9 @@ import dev.mulberry.engine.state.Table;
 import dev.mulberry.engine.state.WorkBudget;
 
 /**
- * Offers a changed book to all of its waiting orders, in priority order. The first step starts at the best order at once. If it
- * does not reach the last one, background steps continue from a cursor, so no number of unfillable orders hides a fillable one.
+ * Offers a changed book to all of its waiting orders, in priority order. The first step starts at the best order at
+ * once. If it does not reach the last one, background steps continue from a cursor, so no number of unfillable orders
+ * hides a fillable one.
  */
 final class BookReviewer {
     /** Orders that fill leave the book, so a step may spend more on them than on those that it passes over. */

@@ -15,8 +15,8 @@ import dev.mulberry.engine.policy.QuotaRequester;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Matches a new order against the local shares only if it then ends without waiting. Any other order is left unfilled, so that it can
- * claim whole fills. See journal/decisions/whole-fills.md.
+ * Matches a new order against the local shares only if it then ends without waiting. Any other order is left unfilled,
+ * so that it can claim whole fills. See journal/decisions/whole-fills.md.
  */
 final class ImmediateMatcher {
     private final Postings postings;

@@ -24,12 +24,13 @@ import dev.mulberry.engine.state.WorkBudget;
 import dev.mulberry.protocol.Reason;
 
 /**
- * Runs an order when it is new, when its book changes and when its timer fires. Each attempt matches, plans a request for what is
- * missing, and leaves the order ended or waiting.
+ * Runs an order when it is new, when its book changes and when its timer fires. Each attempt matches, plans a request
+ * for what is missing, and leaves the order ended or waiting.
  *
- * <p>A waiting order's timer is set while its request is outstanding. When it fires, the order asks again if quota is still
- * obtainable, because a granter that withheld it does not say so. A resting order keeps a timer for as long as any site has quota
- * that it could fill. An attempt that needs more work than it may do is <em>suspended</em>, and continues at its timer.
+ * <p>A waiting order's timer is set while its request is outstanding. When it fires, the order asks again if quota is
+ * still obtainable, because a granter that withheld it does not say so. A resting order keeps a timer for as long as
+ * any site has quota that it could fill. An attempt that needs more work than it may do is <em>suspended</em>, and
+ * continues at its timer.
  */
 final class OrderExecutor {
     /** Resting orders poll on a common grid, so that they share entries. */
@@ -46,7 +47,9 @@ final class OrderExecutor {
     /** Earlier rules also release the reserve at prices that the order's protection excludes, and do so without end. */
     private static final int PROTECTED_RELEASE_RULES_VERSION = 5;
 
-    /** Under earlier rules a new order yields to every queued order of its book, even to one with a lower limit rank. */
+    /**
+     * Under earlier rules a new order yields to every queued order of its book, even to one with a lower limit rank.
+     */
     private static final int PRICED_QUEUE_RULES_VERSION = 5;
 
     /** Under earlier rules the remainder of a match without price protection requests no quota. */
@@ -91,7 +94,10 @@ final class OrderExecutor {
     private final PriceEvidence evidence;
     private final Order waitingOrder = new Order();
 
-    /** Whether price protection kept the last match from local quota. Valid during one attempt, so not part of the state. */
+    /**
+     * Whether price protection kept the last match from local quota. Valid during one attempt, so not part of the
+     * state.
+     */
     private boolean awaitsBetterPrice;
 
     /** The worst rank at which the last match was allowed to fill. Valid during one attempt too. */
@@ -199,7 +205,10 @@ final class OrderExecutor {
         state.controls().getQuoteProtections().triggerExhaustedAccounts();
     }
 
-    /** Matches and plans within the work that the entry and the account have left. {@code row} is NO_ROW for a new order. */
+    /**
+     * Matches and plans within the work that the entry and the account have left. {@code row} is NO_ROW for a new
+     * order.
+     */
     private Outcome runAttempt(Order order, int row, long quantityAhead, Discount discount) {
         AllowanceGate.Decision decision = allowanceGate.checkOrder(order, row);
         if (decision != AllowanceGate.Decision.MATCH) {
@@ -299,7 +308,10 @@ final class OrderExecutor {
                 || (row == NO_ROW && planByPriority(order, quantityAhead, discount));
     }
 
-    /** Plans again for a new order for which {@code queuedQuantity} leaves too little, counting only the orders that precede it. */
+    /**
+     * Plans again for a new order for which {@code queuedQuantity} leaves too little, counting only the orders that
+     * precede it.
+     */
     private boolean planByPriority(Order order, long queuedQuantity, Discount discount) {
         if (queuedQuantity == 0
                 || awaitsBetterPrice
@@ -337,7 +349,10 @@ final class OrderExecutor {
         return search.isReached() ? Outcome.TIMED_OUT : shortage;
     }
 
-    /** While a site is retired, a release takes effect at once, so the order matches again after its own or a fill's release. */
+    /**
+     * While a site is retired, a release takes effect at once, so the order matches again after its own or a fill's
+     * release.
+     */
     private MatchResult matchOrder(Order order, boolean isProtected) {
         if (!mover.isReleaseImmediate()) {
             return matchShares(order, isProtected);

@@ -100,8 +100,9 @@ public final class OrderProcessor {
     }
 
     /**
-     * Gives an instrument's waiting orders what amends and imports have made available during a halt. It precedes a new order, because
-     * the scan that follows a resume takes many entries to reach the books. The shard must be able to fill.
+     * Gives an instrument's waiting orders what amends and imports have made available during a halt. It precedes a new
+     * order, because the scan that follows a resume takes many entries to reach the books. The shard must be able to
+     * fill.
      */
     public void reviewAfterResume(int instrumentId) {
         int resumeCount = state.controls().getResumeCount();
@@ -225,7 +226,10 @@ public final class OrderProcessor {
         policies.getCurrent().onRemoteOrder(book, site);
     }
 
-    /** An order that the book's postings cannot fill uses no quota. One for an empty book is demand for the next posting. */
+    /**
+     * An order that the book's postings cannot fill uses no quota. One for an empty book is demand for the next
+     * posting.
+     */
     private boolean isUntradable(int book, Event firstEvent) {
         if (state.controls().getRulesVersion() < TRADABLE_DEMAND_RULES_VERSION
                 || firstEvent.getType() == EventType.FILL) {

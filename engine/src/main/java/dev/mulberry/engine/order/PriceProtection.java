@@ -15,8 +15,9 @@ import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.SumTrees;
 
 /**
- * Finds an order's reference posting: the best one of which it could get more from this site's reserve or from a peer. The order fills
- * only within its bound of that price until its quota wait ends. See journal/decisions/price-protection.md.
+ * Finds an order's reference posting: the best one of which it could get more from this site's reserve or from a peer.
+ * The order fills only within its bound of that price until its quota wait ends. See
+ * journal/decisions/price-protection.md.
  */
 final class PriceProtection {
     private final ShardState state;
@@ -73,7 +74,10 @@ final class PriceProtection {
         return NO_ROW;
     }
 
-    /** Without minimums and blocks, the peers' quota is summed by price, so the rest of a price level matters only where this site holds some. */
+    /**
+     * Without minimums and blocks, the peers' quota is summed by price, so the rest of a price level matters only where
+     * this site holds some.
+     */
     private int findNextCandidate(Order order, int posting, long remaining) {
         int book = order.getBook();
         if (examinesEachPosting(order)) {
@@ -100,7 +104,10 @@ final class PriceProtection {
         return quantity;
     }
 
-    /** Returns what {@code peer} holds at the posting's price, or 0 if it is unavailable or will have sold that before a request arrives. */
+    /**
+     * Returns what {@code peer} holds at the posting's price, or 0 if it is unavailable or will have sold that before a
+     * request arrives.
+     */
     private long getUnsoldHolding(Order order, int posting, int peer) {
         int book = order.getBook();
         if (!state.contacts().isAvailable(peer)) {

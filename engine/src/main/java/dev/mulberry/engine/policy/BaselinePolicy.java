@@ -3,8 +3,8 @@ package dev.mulberry.engine.policy;
 import dev.mulberry.engine.site.ShardClock;
 
 /**
- * The policies that {@link ForecastPolicy} is compared with. All split a posting equally and move quota only on request.
- * They gain nothing in production; select one to repeat the comparison in journal/decisions/rebalancing.md.
+ * The policies that {@link ForecastPolicy} is compared with. All split a posting equally and move quota only on
+ * request. They gain nothing in production; select one to repeat the comparison in journal/decisions/rebalancing.md.
  */
 enum BaselinePolicy implements QuotaPolicy {
     /** Never asks a peer. */

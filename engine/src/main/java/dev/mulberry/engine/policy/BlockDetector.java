@@ -9,8 +9,9 @@ import dev.mulberry.engine.state.SumTrees;
 import dev.mulberry.engine.state.Table;
 
 /**
- * Tells whether a book trades in blocks, which are orders larger than an equal share of its mean posting. Such books get few orders, so
- * one without a history is assumed to be like the shard's other books without one. See journal/decisions/block-books.md.
+ * Tells whether a book trades in blocks, which are orders larger than an equal share of its mean posting. Such books
+ * get few orders, so one without a history is assumed to be like the shard's other books without one. See
+ * journal/decisions/block-books.md.
  *
  * <p>A score rises with each block and falls with each other order, so that one huge order decides nothing.
  */
@@ -22,7 +23,10 @@ public final class BlockDetector {
     /** The shard's assumption changes when its score reaches this or 0. */
     private static final int MAX_SCORE = 16;
 
-    /** A whole posting fills a third of all orders locally, and equal shares all small ones. So a few small orders outweigh the blocks. */
+    /**
+     * A whole posting fills a third of all orders locally, and equal shares all small ones. So a few small orders
+     * outweigh the blocks.
+     */
     private static final int SMALL_ORDER_WEIGHT = 3;
 
     /** A holding below this fraction of the mean posting fills few blocks, and is parked as usual. */

@@ -9,8 +9,8 @@ import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
 
 /**
- * Arranges a book whose orders exceed an equal share. Such an order is local only if its site has the best posting, so that one is
- * kept whole at one site, and the others are parked. See journal/decisions/size-aware-parking.md.
+ * Arranges a book whose orders exceed an equal share. Such an order is local only if its site has the best posting, so
+ * that one is kept whole at one site, and the others are parked. See journal/decisions/size-aware-parking.md.
  */
 final class BlockShares {
     private final ShardState state;
@@ -45,7 +45,9 @@ final class BlockShares {
         mover.flush();
     }
 
-    /** Returns the site that holds most of the posting, or otherwise its home; or this site if that one is unavailable. */
+    /**
+     * Returns the site that holds most of the posting, or otherwise its home; or this site if that one is unavailable.
+     */
     private int findHolder(int posting) {
         int holder = postings.getHome(posting);
         for (int site = 0; site < MAX_SITE_COUNT; site++) {

@@ -14,10 +14,10 @@ import dev.mulberry.engine.state.Table;
 /**
  * Each site's recent demand for each book, from the orders in the three origin logs.
  *
- * <p>The averages decay by time or by order count, whichever is slower. A hot book thus follows demand that moves within
- * a round trip or two, and a quiet one averages enough orders to be more than noise. Sites are compared by order counts,
- * because a single large order says little about the next. Java's floating point is deterministic, and these values only
- * steer proposals.
+ * <p>The averages decay by time or by order count, whichever is slower. A hot book thus follows demand that moves
+ * within a round trip or two, and a quiet one averages enough orders to be more than noise. Sites are compared by order
+ * counts, because a single large order says little about the next. Java's floating point is deterministic, and these
+ * values only steer proposals.
  */
 public final class DemandForecast {
     private static final float WINDOW_NANOS = 100e6f;
@@ -26,7 +26,10 @@ public final class DemandForecast {
     /** A book is busy after this many orders in a row, each within {@link #WINDOW_NANOS} of the previous one. */
     private static final int BUSY_ORDER_COUNT = 8;
 
-    /** A busy book is hot above this many orders per {@link #WINDOW_NANOS}. At 64, 0.2% more fills of {@code scarce} wait. */
+    /**
+     * A busy book is hot above this many orders per {@link #WINDOW_NANOS}. At 64, 0.2% more fills of {@code scarce}
+     * wait.
+     */
     private static final int HOT_ORDER_COUNT = 32;
 
     /** Under earlier rules, every book counts as busy. */

@@ -3,7 +3,10 @@ package dev.mulberry.engine.policy;
 import dev.mulberry.engine.command.PolicyKind;
 import dev.mulberry.engine.site.Controls;
 
-/** The ingredients of {@link ForecastPolicy}. Each can be disabled to measure its gain; see journal/decisions/rebalancing.md. */
+/**
+ * The ingredients of {@link ForecastPolicy}. Each can be disabled to measure its gain; see
+ * journal/decisions/rebalancing.md.
+ */
 public enum ForecastFeature {
     /** Split a new posting by each site's demand. */
     SPLIT(1),
@@ -24,9 +27,9 @@ public enum ForecastFeature {
     /** An order that must wait claims the fills of one central book, and takes no part of one earlier. */
     WHOLE_FILLS(1 << 8),
     /**
-     * Where orders are large beside the postings, each site keeps a quarter of every posting in its share. Disabling it parks
-     * {@code park_percent} of them too: more can then be reclaimed in a cut, and fewer fills are local. Do that if recovery matters more
-     * than a round trip per order; see journal/decisions/size-aware-parking.md.
+     * Where orders are large beside the postings, each site keeps a quarter of every posting in its share. Disabling it
+     * parks {@code park_percent} of them too: more can then be reclaimed in a cut, and fewer fills are local. Do that
+     * if recovery matters more than a round trip per order; see journal/decisions/size-aware-parking.md.
      */
     SIZE_AWARE_PARKING(1 << 9);
 

@@ -14,8 +14,8 @@ import dev.mulberry.engine.state.Table;
 
 /**
  * Keeps each site's part of a book in proportion to its demand, so that all sites run out together and almost no order
- * has to wait. Thresholds are multiples of the measured order size and round trip. journal/decisions/rebalancing.md has the gain
- * of each {@link ForecastFeature} and the search for the constants.
+ * has to wait. Thresholds are multiples of the measured order size and round trip. journal/decisions/rebalancing.md has
+ * the gain of each {@link ForecastFeature} and the search for the constants.
  */
 final class ForecastPolicy implements QuotaPolicy {
     /** Added to each site's order count, so that a book with few orders is split almost equally. */
@@ -24,7 +24,8 @@ final class ForecastPolicy implements QuotaPolicy {
     /**
      * The constants of one rules version.
      *
-     * @param discountRoundTrips a peer's holding is one delay old, and a request takes another; the rest allows for bursts
+     * @param discountRoundTrips a peer's holding is one delay old, and a request takes another; the rest allows for
+     *     bursts
      * @param shortageFraction a site is short when it holds less than this fraction of its part
      * @param minPushOrderCount the smallest push, in mean orders
      */
@@ -109,9 +110,9 @@ final class ForecastPolicy implements QuotaPolicy {
     }
 
     /**
-     * Pushes quota if the recipient holds much less than its part of the book. Only the peer with the
-     * larger surplus sends, and not while one of its own orders is gathering. Holdings include quota in flight, so a
-     * shortage is answered once.
+     * Pushes quota if the recipient holds much less than its part of the book. Only the peer with the larger surplus
+     * sends, and not while one of its own orders is gathering. Holdings include quota in flight, so a shortage is
+     * answered once.
      */
     @Override
     public void onRemoteOrder(int book, int recipient) {
@@ -165,7 +166,10 @@ final class ForecastPolicy implements QuotaPolicy {
         onGrant(book, recipient);
     }
 
-    /** A push is sized by the whole holding, so it would take all of the share while the rest is being parked or is unusable. */
+    /**
+     * A push is sized by the whole holding, so it would take all of the share while the rest is being parked or is
+     * unusable.
+     */
     private boolean hasImmovableQuota(int posting) {
         long movable = escrow.getSpendableShare(posting)
                 + (mover.isReserveUsable() ? escrow.getReleasableReserve(posting) : 0);

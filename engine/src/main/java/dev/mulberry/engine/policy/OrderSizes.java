@@ -5,8 +5,8 @@ import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.state.SmallTable;
 
 /**
- * Tells whether a quiet book's orders are large: above the tenth of a posting that default parking leaves in a share. A book without a
- * history is assumed to be like the shard's other new books whose postings have as many digits. See
+ * Tells whether a quiet book's orders are large: above the tenth of a posting that default parking leaves in a share. A
+ * book without a history is assumed to be like the shard's other new books whose postings have as many digits. See
  * journal/decisions/size-aware-parking.md.
  */
 public final class OrderSizes {
@@ -15,7 +15,10 @@ public final class OrderSizes {
     private static final int LARGE_ORDERS_PER_POSTING = 10;
     private static final int BLOCKS_PER_POSTING = 2;
 
-    /** Until orders show otherwise, postings from 10,000 units are assumed to attract large orders, and smaller ones small orders. */
+    /**
+     * Until orders show otherwise, postings from 10,000 units are assumed to attract large orders, and smaller ones
+     * small orders.
+     */
     private static final int MIN_LARGE_SIZE_CLASS = 4;
 
     private static final int SIZE_CLASS_COUNT = 19;
@@ -41,7 +44,9 @@ public final class OrderSizes {
         sizeClasses = state.store().createSmallTable("orderSizes.sizeClasses", SIZE_CLASS_COUNT, INVERTED + 1);
     }
 
-    /** Takes an order that the forecast has recorded, and returns whether the assumption for its size class has changed. */
+    /**
+     * Takes an order that the forecast has recorded, and returns whether the assumption for its size class has changed.
+     */
     boolean recordOrder(int book, int site, long quantity) {
         if (hasHistory(book) || state.controls().getRulesVersion() < FIRST_RULES_VERSION) {
             return false;
@@ -71,8 +76,9 @@ public final class OrderSizes {
     }
 
     /**
-     * Returns whether an order is a block. One outlier can make a book's mean order large, so that mean counts only if the size class
-     * agrees. In the other classes, a block must exceed half of the mean posting, and its book must be quiet.
+     * Returns whether an order is a block. One outlier can make a book's mean order large, so that mean counts only if
+     * the size class agrees. In the other classes, a block must exceed half of the mean posting, and its book must be
+     * quiet.
      */
     boolean isBlock(int book, long quantity) {
         long postingQuantity = getMeanPostingQuantity(book);

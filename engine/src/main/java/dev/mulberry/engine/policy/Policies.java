@@ -52,7 +52,10 @@ public final class Policies {
                 && forecastPolicy.allowsGathering();
     }
 
-    /** Returns whether the book is hot, and the peers' orders are expected to ask for {@code quantity} before a claim reaches them. */
+    /**
+     * Returns whether the book is hot, and the peers' orders are expected to ask for {@code quantity} before a claim
+     * reaches them.
+     */
     public boolean expectsContention(int book, long quantity) {
         int localSite = state.getLocalSite();
         return forecast.isHot(book)
@@ -104,7 +107,10 @@ public final class Policies {
         posted.set(EventField.getQuantityField(home), unassigned);
     }
 
-    /** Returns the site whose holding would be lowest for its demand if it got {@code quantity}, and the home among equals. */
+    /**
+     * Returns the site whose holding would be lowest for its demand if it got {@code quantity}, and the home among
+     * equals.
+     */
     private int findLeastSuppliedSite(int book, int sites, long quantity) {
         int bestSite = state.getLocalSite();
         double bestSupply = Double.MAX_VALUE;

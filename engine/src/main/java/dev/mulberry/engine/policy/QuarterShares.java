@@ -8,7 +8,10 @@ import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.site.Sites;
 
-/** Keeps a quarter of each posting's remainder in every site's share, and parks the rest. See journal/decisions/size-aware-parking.md. */
+/**
+ * Keeps a quarter of each posting's remainder in every site's share, and parks the rest. See
+ * journal/decisions/size-aware-parking.md.
+ */
 final class QuarterShares {
     private static final int QUARTERS = 4;
 
@@ -89,7 +92,9 @@ final class QuarterShares {
                 < escrow.getHolding(posting, localSite);
     }
 
-    /** Returns the share from which any valid order of up to a quarter fills. It includes what such a fill must leave. */
+    /**
+     * Returns the share from which any valid order of up to a quarter fills. It includes what such a fill must leave.
+     */
     private long computeQuarter(int posting) {
         long quarter = Math.max(Math.ceilDiv(escrow.getRemaining(posting), QUARTERS), postings.getMinQuantity(posting));
         return quarter + escrow.getMinFillQuantity(posting);

@@ -17,9 +17,10 @@ import dev.mulberry.engine.state.Table;
 /**
  * The granting side of gathering.
  *
- * <p>If sites that want the same block each kept their part, or each gave it away, nobody would fill. So a site withholds
- * only what its own <em>older</em> orders need. A part may first go to the second-oldest order, whose site then forwards
- * it to the oldest without another request; for that, each book remembers its oldest remote claim for a short time.
+ * <p>If sites that want the same block each kept their part, or each gave it away, nobody would fill. So a site
+ * withholds only what its own <em>older</em> orders need. A part may first go to the second-oldest order, whose site
+ * then forwards it to the oldest without another request; for that, each book remembers its oldest remote claim for a
+ * short time.
  */
 public final class QuotaGranter {
     /** Under earlier rules, a site withholds a quantity whatever its price, and sends its best prices nevertheless. */
@@ -209,7 +210,10 @@ public final class QuotaGranter {
         }
     }
 
-    /** Returns how much of this site's quota, from the best price on, is for fillable orders that are older than the requester's. */
+    /**
+     * Returns how much of this site's quota, from the best price on, is for fillable orders that are older than the
+     * requester's.
+     */
     private long computeWithheldQuantity() {
         olderQuantity = 0;
         maxUsableQuantity = 0;

@@ -15,8 +15,8 @@ import dev.mulberry.engine.matching.SearchLimit;
 import dev.mulberry.engine.state.SumTrees;
 
 /**
- * Turns proposals into TRANSFER, PARK and RELEASE events. Each quantity is clamped to what this site holds and may move,
- * and a proposal with an invalid recipient moves nothing.
+ * Turns proposals into TRANSFER, PARK and RELEASE events. Each quantity is clamped to what this site holds and may
+ * move, and a proposal with an invalid recipient moves nothing.
  *
  * <p>Proposals of one kind for one instrument and recipient share an event until {@link #flush}, which the caller must
  * invoke before anything else changes those postings.
@@ -82,16 +82,19 @@ public final class QuotaMover {
         return released + transferShare(posting, recipient, quantity - released);
     }
 
-    /** Moves about {@code quantity} of the reserves up to {@code limitRank} that {@code order} can fill to this site's share, and flushes. */
+    /**
+     * Moves about {@code quantity} of the reserves up to {@code limitRank} that {@code order} can fill to this site's
+     * share, and flushes.
+     */
     public void releaseBestReserves(Order order, long limitRank, long quantity, SearchLimit search) {
         moveQuotaAfter(
                 0, order.getBook(), limitRank, order.getRemaining(), order.getFirmId(), localSite, quantity, search);
     }
 
     /**
-     * Moves about {@code quantity} of the postings that {@code clientFirmId} may trade to the share of {@code recipient}, best price
-     * first, and flushes. It keeps {@code withheldQuantity} of the best prices here. A posting with a dealer's minimum moves whole, and
-     * only if an order of {@code orderQuantity} can fill it.
+     * Moves about {@code quantity} of the postings that {@code clientFirmId} may trade to the share of
+     * {@code recipient}, best price first, and flushes. It keeps {@code withheldQuantity} of the best prices here. A
+     * posting with a dealer's minimum moves whole, and only if an order of {@code orderQuantity} can fill it.
      */
     void moveQuotaAfter(
             long withheldQuantity,
@@ -152,7 +155,10 @@ public final class QuotaMover {
         }
     }
 
-    /** After acknowledging a cancel or a reduction, a site must leave its quota where the requester believes it is. Under a minimum fill quantity, the home retires only its own share, and so collects the others. */
+    /**
+     * After acknowledging a cancel or a reduction, a site must leave its quota where the requester believes it is.
+     * Under a minimum fill quantity, the home retires only its own share, and so collects the others.
+     */
     private boolean isMovable(int posting, int recipient) {
         if (!postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED | Postings.FLAG_FROZEN)) {
             return true;
@@ -163,7 +169,10 @@ public final class QuotaMover {
                 && recipient != localSite;
     }
 
-    /** Makes a move and what it leaves each 0 or at least {@code minFillQuantity}. A park shrinks, and what an order awaits grows. */
+    /**
+     * Makes a move and what it leaves each 0 or at least {@code minFillQuantity}. A park shrinks, and what an order
+     * awaits grows.
+     */
     private static long applyMinFillQuantity(EventType type, long minFillQuantity, long quantity, long available) {
         if (minFillQuantity == 0 || quantity == 0 || quantity == available) {
             return quantity;

@@ -93,7 +93,10 @@ public final class QuotaRequester {
         return total >= order.getRequiredQuantity() && (hasExactSums(order) || planByPosting(order, sites));
     }
 
-    /** Returns whether the book's sums tell exactly what the order can fill: no posting has a minimum, and none within its limit is blocked. */
+    /**
+     * Returns whether the book's sums tell exactly what the order can fill: no posting has a minimum, and none within
+     * its limit is blocked.
+     */
     boolean hasExactSums(Order order) {
         if (state.books().hasMinimums(order.getBook())) {
             return false;
@@ -144,7 +147,9 @@ public final class QuotaRequester {
         return true;
     }
 
-    /** Carries out the last plan for the waiting order in {@code row}, and returns the shard time at which to ask again. */
+    /**
+     * Carries out the last plan for the waiting order in {@code row}, and returns the shard time at which to ask again.
+     */
     public long sendRequest(int row, Order order) {
         executePlan(order, order.getRequiredQuantity(), orders.getTimestamp(row));
         return computeRetryNanos(row, RETRY_MARGIN_NANOS);
@@ -192,8 +197,9 @@ public final class QuotaRequester {
     }
 
     /**
-     * Plans what the order would take from one central book, less what its bound lets it replace with local quota. It finds
-     * the worst price at which the order needs anything, and asks for all that is better and for what is then missing at that price.
+     * Plans what the order would take from one central book, less what its bound lets it replace with local quota. It
+     * finds the worst price at which the order needs anything, and asks for all that is better and for what is then
+     * missing at that price.
      */
     private void planByPrice(Order order) {
         int book = order.getBook();
@@ -219,7 +225,10 @@ public final class QuotaRequester {
         enlargePlan();
     }
 
-    /** Measures the supply up to {@code rank}, and returns what the order lacks after the local quota within its bound of that rank. */
+    /**
+     * Measures the supply up to {@code rank}, and returns what the order lacks after the local quota within its bound
+     * of that rank.
+     */
     private long measureShortfall(Order order, long rank) {
         int book = order.getBook();
         measureSupply(order, rank, trees.sumThrough(book, Postings.WEIGHT_TRADABLE, rank), Discount.FILLS);
@@ -275,7 +284,10 @@ public final class QuotaRequester {
         return supplyingSites;
     }
 
-    /** Minimums and blocks make sums unreliable, so this repeats the matcher's walk as if the quota of {@code sites} were here. */
+    /**
+     * Minimums and blocks make sums unreliable, so this repeats the matcher's walk as if the quota of {@code sites}
+     * were here.
+     */
     private boolean planByPosting(Order order, int sites) {
         Arrays.fill(plan, 0);
         long remaining = order.getRemaining();

@@ -31,8 +31,8 @@ public final class ReserveAllocator {
     private static final double KEPT_INTERVAL_COUNT = 5;
 
     /**
-     * A review transfers quota only within this many idle intervals of an order or a scan. Sites can classify a book differently, and
-     * would otherwise undo each other's transfers without end.
+     * A review transfers quota only within this many idle intervals of an order or a scan. Sites can classify a book
+     * differently, and would otherwise undo each other's transfers without end.
      */
     private static final double TRANSFER_INTERVAL_COUNT = 2.5;
 
@@ -261,8 +261,9 @@ public final class ReserveAllocator {
     }
 
     /**
-     * Sets {@link #nextReviewNanos} to the first queued book's time, or to {@code Long.MAX_VALUE} if there is none. It does not
-     * branch: under load the queue is so rarely empty that taking that branch would deoptimize the compiled caller.
+     * Sets {@link #nextReviewNanos} to the first queued book's time, or to {@code Long.MAX_VALUE} if there is none. It
+     * does not branch: under load the queue is so rarely empty that taking that branch would deoptimize the compiled
+     * caller.
      */
     private void updateNextReview() {
         // The head of an empty queue is NO_ROW, whose book and time both read as 0.

@@ -77,8 +77,9 @@ public final class OpenRequests {
     }
 
     /**
-     * Reads the page at {@code cursor}, which holds a table's index and a row of it. Rows never move, so a request that stays
-     * open is in exactly one page. An account's rows come from its list, if they fit into the page, and otherwise from a scan.
+     * Reads the page at {@code cursor}, which holds a table's index and a row of it. Rows never move, so a request that
+     * stays open is in exactly one page. An account's rows come from its list, if they fit into the page, and otherwise
+     * from a scan.
      *
      * @param maxRowCount at least {@code maxRequestCount}
      */

@@ -9,8 +9,8 @@ import dev.mulberry.engine.ledger.Request;
 import dev.mulberry.engine.ledger.ShardState;
 
 /**
- * Runs an operator's cancel of one posting or order. It has no request id, because any would come from the ids of the account.
- * It is idempotent instead: a copy does nothing unless its target is open and uncancelled.
+ * Runs an operator's cancel of one posting or order. It has no request id, because any would come from the ids of the
+ * account. It is idempotent instead: a copy does nothing unless its target is open and uncancelled.
  */
 public final class OperatorCancels {
     public static final int FIRST_RULES_VERSION = 6;
@@ -28,7 +28,10 @@ public final class OperatorCancels {
         this.cancels = cancels;
     }
 
-    /** A shard that may not log fills nothing and ignores the command, which the operator's client repeats until it has an effect. */
+    /**
+     * A shard that may not log fills nothing and ignores the command, which the operator's client repeats until it has
+     * an effect.
+     */
     public void applyCommand(OperatorCancelCommandDecoder command) {
         cancel.reset(command.accountId(), 0, command.instrumentId(), command.targetRequestId());
         if (state.controls().getRulesVersion() >= FIRST_RULES_VERSION

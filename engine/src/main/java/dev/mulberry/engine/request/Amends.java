@@ -26,14 +26,15 @@ import dev.mulberry.protocol.RequestIdOrder;
 /**
  * Takes an amend from its acceptance to its final answer. Only the home executes amends, which puts them in one order.
  *
- * <p>A reduction that the home's share does not cover freezes the posting. A site that has acknowledged the freeze leaves
- * its share alone and releases its reserve into it, so the home can then retire from that share directly.
+ * <p>A reduction that the home's share does not cover freezes the posting. A site that has acknowledged the freeze
+ * leaves its share alone and releases its reserve into it, so the home can then retire from that share directly.
  *
- * <p>Under a minimum fill quantity, retiring from several shares could leave each too small, and issuing their sum to the home would
- * oversell if the home were then lost. So the sites transfer their frozen quota to the home, which retires only from its own share.
+ * <p>Under a minimum fill quantity, retiring from several shares could leave each too small, and issuing their sum to
+ * the home would oversell if the home were then lost. So the sites transfer their frozen quota to the home, which
+ * retires only from its own share.
  *
- * <p>A lost home may have executed the amends that its successor inherits, and sold what they issued. The successor puts such an
- * increase in doubt.
+ * <p>A lost home may have executed the amends that its successor inherits, and sold what they issued. The successor
+ * puts such an increase in doubt.
  */
 final class Amends {
     private static final int SOLD_OUT_RULES_VERSION = 4;
@@ -126,7 +127,9 @@ final class Amends {
         return !postings.isLive(posting) || postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED);
     }
 
-    /** The review that closes a sold-out posting can be behind other work, and an increase must not revive it meanwhile. */
+    /**
+     * The review that closes a sold-out posting can be behind other work, and an increase must not revive it meanwhile.
+     */
     private boolean closeIfSoldOut(Request amend, int posting) {
         if (posting == NO_ROW
                 || postings.getHome(posting) != localSite
@@ -175,7 +178,10 @@ final class Amends {
         }
     }
 
-    /** The lost home may have completed the reduction, and then issued the survivors' frozen shares to itself for {@code amend}. */
+    /**
+     * The lost home may have completed the reduction, and then issued the survivors' frozen shares to itself for
+     * {@code amend}.
+     */
     private boolean exceedsPendingReduction(Request amend, int posting) {
         return postings.hasAnyFlag(posting, Postings.FLAG_FROZEN)
                 && amend.quantity > pending.getQuantity(findReduction(amend, posting));
@@ -194,7 +200,10 @@ final class Amends {
         return rules.canAmendTotal(posting, amend.quantity) ? Reason.NONE : Reason.QUANTITY_LIMIT;
     }
 
-    /** A gateway cannot check an amend that keeps the price or the quantity. One that lowers the value is always allowed. */
+    /**
+     * A gateway cannot check an amend that keeps the price or the quantity. One that lowers the value is always
+     * allowed.
+     */
     private boolean exceedsMaxValue(Request amend, int posting) {
         InstrumentControls instruments = state.controls().getInstruments();
         if (postings.getHome(posting) != localSite || !instruments.hasMaxOrderValues()) {
@@ -216,8 +225,8 @@ final class Amends {
     }
 
     /**
-     * Ids order only the amends of one sender, so another process's larger id supersedes nothing. An amend that a partition held up
-     * can be any distance behind its sender's later ones.
+     * Ids order only the amends of one sender, so another process's larger id supersedes nothing. An amend that a
+     * partition held up can be any distance behind its sender's later ones.
      */
     private boolean isStale(Request amend, long lastAmendId) {
         boolean wasDelayed = amend.pendingTimestamp != Request.NOT_PENDING
@@ -266,14 +275,19 @@ final class Amends {
         return excess == 0;
     }
 
-    /** Returns whether the amend would leave the home too little, and no transfer from another site would change that. */
+    /**
+     * Returns whether the amend would leave the home too little, and no transfer from another site would change that.
+     */
     private boolean violatesMinFill(Request amend, int posting) {
         return isBelowMinFill(posting, amend.quantity)
                 && (amend.quantity > escrow.getPostedQuantity(posting)
                         || escrow.getSpendableShare(posting) == escrow.getRemaining(posting));
     }
 
-    /** Returns whether a change of the home's share alone to {@code total} would leave it below the minimum fill quantity. */
+    /**
+     * Returns whether a change of the home's share alone to {@code total} would leave it below the minimum fill
+     * quantity.
+     */
     private boolean isBelowMinFill(int posting, long total) {
         long share = escrow.getSpendableShare(posting) + total - escrow.getPostedQuantity(posting);
         return share > 0 && share < escrow.getMinFillQuantity(posting);

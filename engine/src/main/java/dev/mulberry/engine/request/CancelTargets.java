@@ -42,7 +42,10 @@ public final class CancelTargets {
         return posting != NO_ROW || orders.findFirst(accountId, requestId, instrumentId) != NO_ROW;
     }
 
-    /** Returns whether the request is an order that waits at another site, and no cancel of it is pending or may be deferred. */
+    /**
+     * Returns whether the request is an order that waits at another site, and no cancel of it is pending or may be
+     * deferred.
+     */
     public boolean isUncancelledRemoteOrder(int accountId, long requestId, int instrumentId) {
         return remoteOrders.findFirst(accountId, requestId, instrumentId) != NO_ROW
                 && pending.findFirst(accountId, requestId, instrumentId) == NO_ROW
@@ -55,7 +58,10 @@ public final class CancelTargets {
                 || earlyCancels.needsRow(accountId, targetRequestId, instrumentId);
     }
 
-    /** Passes to {@code consumer} the instrument of each posting and waiting order of the account, at any site, that no cancel has stopped here. */
+    /**
+     * Passes to {@code consumer} the instrument of each posting and waiting order of the account, at any site, that no
+     * cancel has stopped here.
+     */
     public void visitLiveInstruments(int accountId, IntConsumer consumer) {
         postings.getAccountLists().visitRows(accountId, posting -> {
             if (!postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED | Postings.FLAG_STOPPED)) {

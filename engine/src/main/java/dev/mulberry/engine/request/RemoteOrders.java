@@ -21,12 +21,12 @@ import dev.mulberry.protocol.Side;
 import java.util.function.IntConsumer;
 
 /**
- * The unfinished orders of the other sites, as their events describe them. Only its own site can fill or end an
- * order, so one whose site is lost would never get a final report. Once that site's log is closed, the survivor that
- * inherits its roles logs ORDER_EXPIRED for each, with the reason SITE_RETIRED.
+ * The unfinished orders of the other sites, as their events describe them. Only its own site can fill or end an order,
+ * so one whose site is lost would never get a final report. Once that site's log is closed, the survivor that inherits
+ * its roles logs ORDER_EXPIRED for each, with the reason SITE_RETIRED.
  *
- * <p>A log can close between two events of one command, so an order counts from its first partial fill.
- * Each site's limit on its own waiting orders bounds the table.
+ * <p>A log can close between two events of one command, so an order counts from its first partial fill. Each site's
+ * limit on its own waiting orders bounds the table.
  */
 final class RemoteOrders extends RequestRows {
     private static final int FIRST_RULES_VERSION = 2;
@@ -46,7 +46,10 @@ final class RemoteOrders extends RequestRows {
     private final EventLog log;
     private final RowScan scan;
 
-    /** Holds an order from its first, partial fill until another order's event or the end of the import, so it is not part of the state. */
+    /**
+     * Holds an order from its first, partial fill until another order's event or the end of the import, so it is not
+     * part of the state.
+     */
     private final PartialFill partialFill = new PartialFill();
 
     private static final class PartialFill {
@@ -143,7 +146,10 @@ final class RemoteOrders extends RequestRows {
         }
     }
 
-    /** Passes to {@code consumer} the instrument of each order of the account, unless a mass cancel covers all imports of its site. It scans all rows. */
+    /**
+     * Passes to {@code consumer} the instrument of each order of the account, unless a mass cancel covers all imports
+     * of its site. It scans all rows.
+     */
     void visitUncoveredInstruments(int accountId, IntConsumer consumer) {
         for (int row = NO_ROW + 1; row <= getLastRow(); row++) {
             if (isLive(row) && getAccountId(row) == accountId) {
@@ -233,7 +239,10 @@ final class RemoteOrders extends RequestRows {
         table.set(row, REMAINING, event.get(EventField.REMAINING_QUANTITY));
     }
 
-    /** A client may use one id at several sites, so {@code owner} can have both an order of its own and an inherited one. */
+    /**
+     * A client may use one id at several sites, so {@code owner} can have both an order of its own and an inherited
+     * one.
+     */
     private int findOrder(int owner, Event event, long requestId) {
         boolean inherited = event.getReason() == Reason.SITE_RETIRED;
         int row = findFirst(event.getAccountId(), requestId, event.getInstrumentId());

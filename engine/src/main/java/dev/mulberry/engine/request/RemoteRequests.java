@@ -141,7 +141,9 @@ public final class RemoteRequests {
         withdrawnRows.restartTimeouts();
     }
 
-    /** Applies this site's early cancels to the postings of an adopted snapshot, and has everything swept and reviewed. */
+    /**
+     * Applies this site's early cancels to the postings of an adopted snapshot, and has everything swept and reviewed.
+     */
     public void reviewAdoptedState() {
         for (int posting = NO_ROW + 1; posting <= postings.getLastRow(); posting++) {
             if (postings.isLive(posting)) {
@@ -201,7 +203,9 @@ public final class RemoteRequests {
         }
     }
 
-    /** Returns whether {@code event} can be the first answer to a posting, order or amend that its site did not reject. */
+    /**
+     * Returns whether {@code event} can be the first answer to a posting, order or amend that its site did not reject.
+     */
     private boolean startsRequest(Event event) {
         return switch (event.getType()) {
             case POSTED -> true;

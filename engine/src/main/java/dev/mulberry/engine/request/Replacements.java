@@ -14,8 +14,8 @@ import dev.mulberry.engine.state.RequestRows;
 import java.util.concurrent.TimeUnit;
 
 /**
- * What a request inherits from the cancelled one that it replaces. An order inherits the mass cancels that cover its predecessor,
- * and a posting with unchanged terms the time priority.
+ * What a request inherits from the cancelled one that it replaces. An order inherits the mass cancels that cover its
+ * predecessor, and a posting with unchanged terms the time priority.
  */
 final class Replacements {
     static final int FIRST_RULES_VERSION = 5;
@@ -30,7 +30,10 @@ final class Replacements {
     private final Postings postings;
     private final EventLog log;
 
-    /** Each cancelled posting has two entries: its priority timestamp under its key, and a deadline under the key's complement. */
+    /**
+     * Each cancelled posting has two entries: its priority timestamp under its key, and a deadline under the key's
+     * complement.
+     */
     private final RecentTable cancelledPostings;
 
     Replacements(ShardState state, EventLog log) {
@@ -41,7 +44,10 @@ final class Replacements {
                 new RecentTable(state.store(), "replacements.cancelledPostings", ENTRY_CAPACITY, ENTRIES_PER_BUCKET);
     }
 
-    /** Returns whether a mass cancel would have ended the order that {@code request} replaces, had that still been waiting. */
+    /**
+     * Returns whether a mass cancel would have ended the order that {@code request} replaces, had that still been
+     * waiting.
+     */
     boolean isWithdrawn(Request request) {
         return request.replacedTimestamp > 0
                 && state.withdrawals()

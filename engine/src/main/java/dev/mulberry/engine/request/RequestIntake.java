@@ -208,7 +208,10 @@ public final class RequestIntake {
         return scheduler.hasDeferredCancel();
     }
 
-    /** Runs the close, the review of an operator's watermark or the oldest deferred cancel. The shard must be able to append events. */
+    /**
+     * Runs the close, the review of an operator's watermark or the oldest deferred cancel. The shard must be able to
+     * append events.
+     */
     public void runDeferredCancel() {
         if (handlers.getOperatorWithdrawals().hasUnloggedClose()) {
             handlers.getOperatorWithdrawals().logNextClose();
@@ -260,7 +263,10 @@ public final class RequestIntake {
         }
     }
 
-    /** Ends the target of {@link #request}, which its session sent before that mass cancel, whether or not it has arrived. */
+    /**
+     * Ends the target of {@link #request}, which its session sent before that mass cancel, whether or not it has
+     * arrived.
+     */
     private void withdrawRequest(boolean atAllSites) {
         RequestTable requests = state.requests();
         RequestTable.Status status =
@@ -383,7 +389,10 @@ public final class RequestIntake {
                 && handlers.getRules5MassCancels().blocksRequest(request);
     }
 
-    /** A gateway can know a new account before this shard does. Its order could otherwise fill postings that its firm may not trade. */
+    /**
+     * A gateway can know a new account before this shard does. Its order could otherwise fill postings that its firm
+     * may not trade.
+     */
     private boolean awaitsFirm(int templateId) {
         return templateId == OrderCommandDecoder.TEMPLATE_ID
                 && state.controls().getCounterparties().lacksAccount(request.accountId);

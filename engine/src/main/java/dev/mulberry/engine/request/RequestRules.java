@@ -13,7 +13,10 @@ final class RequestRules {
     /** Three sites may each issue up to this much into a book concurrently, and the sum still fits a long. */
     private static final long MAX_BOOK_QUANTITY = 1000 * EngineSettings.MAX_QUANTITY;
 
-    /** Postings up to this total are exempt, so that no dealer can close a book. A full shard of them adds a fifth to it. */
+    /**
+     * Postings up to this total are exempt, so that no dealer can close a book. A full shard of them adds a fifth to
+     * it.
+     */
     private static final long MAX_EXEMPT_QUANTITY = 100_000_000_000L;
 
     private static final int POSTED_QUANTITY_RULES_VERSION = 4;
@@ -75,7 +78,10 @@ final class RequestRules {
         return fitsBook(book, quantity, quantity);
     }
 
-    /** Returns whether the balances of the posting and the sums of its book stay in range if its total becomes {@code total}. */
+    /**
+     * Returns whether the balances of the posting and the sums of its book stay in range if its total becomes
+     * {@code total}.
+     */
     boolean canAmendTotal(int posting, long total) {
         long increase = total - state.escrow().getPostedQuantity(posting);
         return increase <= 0

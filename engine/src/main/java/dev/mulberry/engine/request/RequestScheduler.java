@@ -262,7 +262,10 @@ public final class RequestScheduler {
         }
     }
 
-    /** Returns whether the posting may trade only in contact with a site that is retired. That site may have accepted its cancel. */
+    /**
+     * Returns whether the posting may trade only in contact with a site that is retired. That site may have accepted
+     * its cancel.
+     */
     private boolean isSuspendedPermanently(int posting) {
         return state.controls().getRulesVersion() >= PendingRequests.INHERITANCE_RULES_VERSION
                 && postings.getSuspendAfterMillis(posting) > 0

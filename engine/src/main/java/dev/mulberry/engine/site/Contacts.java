@@ -6,7 +6,10 @@ import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.SmallTable;
 import dev.mulberry.engine.state.StateStore;
 
-/** The leader's logged observations of the links to the peers. They steer policy and suspend postings, and cannot oversell. */
+/**
+ * The leader's logged observations of the links to the peers. They steer policy and suspend postings, and cannot
+ * oversell.
+ */
 public final class Contacts {
     private static final long DEFAULT_ROUND_TRIP_NANOS = 70 * ShardClock.NANOS_PER_MILLI;
     private static final int AVAILABLE_PEERS_RULES_VERSION = 2;
@@ -47,7 +50,10 @@ public final class Contacts {
         }
     }
 
-    /** A new leader reports the longest silence until its first contact, which leaves its predecessor's observation in force. */
+    /**
+     * A new leader reports the longest silence until its first contact, which leaves its predecessor's observation in
+     * force.
+     */
     public void recordSilence(int site, int silenceMillis, long elapsedNanos) {
         long contactNanos = elapsedNanos - silenceMillis * ShardClock.NANOS_PER_MILLI;
         sites.set(site, BIASED_CONTACT_NANOS, Math.max(contactNanos, getLastContactNanos(site)) + MAX_DURATION_NANOS);

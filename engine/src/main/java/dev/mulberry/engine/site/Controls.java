@@ -98,7 +98,10 @@ public final class Controls {
         return value != oldValue;
     }
 
-    /** Counts the resumes and the changes of counterparty permissions after which a book is reviewed before its first order. */
+    /**
+     * Counts the resumes and the changes of counterparty permissions after which a book is reviewed before its first
+     * order.
+     */
     public int getResumeCount() {
         return resumeCount;
     }

@@ -7,8 +7,8 @@ import dev.mulberry.engine.state.Table;
 import java.util.BitSet;
 
 /**
- * This shard's copy of each account's firm, and of the client firms with which each dealer firm trades. A check reads at most three
- * cells, whatever the number of firms. See journal/decisions/counterparty-permissions.md.
+ * This shard's copy of each account's firm, and of the client firms with which each dealer firm trades. A check reads
+ * at most three cells, whatever the number of firms. See journal/decisions/counterparty-permissions.md.
  */
 public final class Counterparties {
     public static final int FIRST_RULES_VERSION = 6;
@@ -68,7 +68,10 @@ public final class Counterparties {
         return accountCount;
     }
 
-    /** Returns whether the account was created after the reference data that this shard has, so that its firm is unknown. */
+    /**
+     * Returns whether the account was created after the reference data that this shard has, so that its firm is
+     * unknown.
+     */
     public boolean lacksAccount(int accountId) {
         return accountId >= accountCount && accountCount > 0;
     }
@@ -78,7 +81,10 @@ public final class Counterparties {
         return (clientFirmId | defaultBlockCount) != 0;
     }
 
-    /** Returns whether the client firm may not trade with the dealer's account. A dealer of an unknown firm counts as blocked. */
+    /**
+     * Returns whether the client firm may not trade with the dealer's account. A dealer of an unknown firm counts as
+     * blocked.
+     */
     public boolean isBlocked(int clientFirmId, int dealerAccountId) {
         int dealerFirmId = getFirmId(dealerAccountId);
         if (dealerFirmId == NO_FIRM) {
@@ -108,7 +114,10 @@ public final class Counterparties {
         accountCount = Math.max(accountCount, newAccountCount);
     }
 
-    /** Replaces the rule of a dealer firm. A range that grows at least doubles, so abandoned ranges take less than the live ones. */
+    /**
+     * Replaces the rule of a dealer firm. A range that grows at least doubles, so abandoned ranges take less than the
+     * live ones.
+     */
     public void setDealerRule(int dealerFirmId, boolean blocksByDefault, BitSet exceptionFirmIds) {
         defaultBlockCount += (blocksByDefault ? 1 : 0) - dealers.getInt(dealerFirmId, BLOCKS_BY_DEFAULT);
         dealers.setInt(dealerFirmId, BLOCKS_BY_DEFAULT, blocksByDefault ? 1 : 0);

@@ -25,7 +25,10 @@ public final class FrontierSamples {
     private final boolean needsConfirmation;
     private final SmallTable samples;
     private int sampleCount;
-    /** The frontier of the next sample, or 0. It is stable once the local log is confirmed through {@link #pendingIndex}. */
+    /**
+     * The frontier of the next sample, or 0. It is stable once the local log is confirmed through
+     * {@link #pendingIndex}.
+     */
     private long pendingFrontier;
 
     private long pendingIndex;
@@ -52,7 +55,9 @@ public final class FrontierSamples {
         store.addRestoreListener(() -> lastStableSince = samples.get(Math.max(0, sampleCount - 1), STABLE_SINCE));
     }
 
-    /** Runs at the start of each entry. Without it, the last events before an idle period would age only from its end. */
+    /**
+     * Runs at the start of each entry. Without it, the last events before an idle period would age only from its end.
+     */
     public void recordIdleFrontier(int rulesVersion) {
         if (rulesVersion < IDLE_SAMPLE_RULES_VERSION) {
             return;
@@ -85,7 +90,10 @@ public final class FrontierSamples {
         }
     }
 
-    /** Returns a timestamp through which the history was stable at {@code timestamp}. Events before the first sample count as stable at once. */
+    /**
+     * Returns a timestamp through which the history was stable at {@code timestamp}. Events before the first sample
+     * count as stable at once.
+     */
     public long findFrontierAt(long timestamp) {
         if (sampleCount == 0) {
             return timestamp;

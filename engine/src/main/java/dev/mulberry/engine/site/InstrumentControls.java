@@ -9,7 +9,10 @@ import dev.mulberry.engine.state.Table;
 import dev.mulberry.protocol.PriceType;
 import dev.mulberry.protocol.Values;
 
-/** The lot sizes, minimum fill quantities, value rules and delistings of a shard's instruments. Gateways check requests against them; a halt stops the fills. */
+/**
+ * The lot sizes, minimum fill quantities, value rules and delistings of a shard's instruments. Gateways check requests
+ * against them; a halt stops the fills.
+ */
 public final class InstrumentControls {
     public static final int FIRST_RULES_VERSION = 4;
     public static final int MIN_FILL_RULES_VERSION = 6;

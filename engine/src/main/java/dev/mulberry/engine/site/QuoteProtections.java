@@ -9,8 +9,9 @@ import java.util.function.IntConsumer;
 import org.agrona.collections.IntArrayList;
 
 /**
- * Each protected dealer's limit, and the value that this shard has filled for it at this site. That count stops the orders of one
- * shard at once, whatever else fails. The nodes sum all shards and sites; see journal/decisions/quote-protection.md.
+ * Each protected dealer's limit, and the value that this shard has filled for it at this site. That count stops the
+ * orders of one shard at once, whatever else fails. The nodes sum all shards and sites; see
+ * journal/decisions/quote-protection.md.
  */
 public final class QuoteProtections {
     private static final RowLayout LAYOUT = new RowLayout();

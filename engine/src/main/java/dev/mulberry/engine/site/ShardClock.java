@@ -5,10 +5,11 @@ import dev.mulberry.engine.state.StateStore;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The shard's replicated clocks: shard time for timers, elapsed time for the deadlines of fills, and the hybrid clock for event order.
+ * The shard's replicated clocks: shard time for timers, elapsed time for the deadlines of fills, and the hybrid clock
+ * for event order.
  *
- * <p>Shard time stands still between one leader's last entry and the next leader's start. Elapsed time adds an upper bound of each such gap,
- * so it never advances less than real time.
+ * <p>Shard time stands still between one leader's last entry and the next leader's start. Elapsed time adds an upper
+ * bound of each such gap, so it never advances less than real time.
  */
 public final class ShardClock {
     public static final long NANOS_PER_MILLI = 1_000_000;
@@ -28,7 +29,10 @@ public final class ShardClock {
     /** The highest timestamp before that, with room for those that follow while the hybrid clock stands still. */
     private long setbackEndTimestamp;
 
-    /** The last timestamp before the current run of unstamped entries, whose imports can raise it. 0 after a stamped entry. */
+    /**
+     * The last timestamp before the current run of unstamped entries, whose imports can raise it. 0 after a stamped
+     * entry.
+     */
     private long lastStampedTimestamp;
 
     /** Hybrid time and shard time at the first entry of {@link #DEADLINE_RULES_VERSION}. The former is 0 before it. */
@@ -71,7 +75,10 @@ public final class ShardClock {
         shardTimeNanos = Math.max(shardTimeNanos, entryShardTimeNanos);
     }
 
-    /** Takes the bounds of reference time from the current entry, and adds the gap before a leadership's first stamped entry. */
+    /**
+     * Takes the bounds of reference time from the current entry, and adds the gap before a leadership's first stamped
+     * entry.
+     */
     public void recordReferenceTime(long earliestNanos, long latestNanos, boolean newLeadership) {
         latestTimeNanos = latestNanos;
         if (upgradeTimestamp == 0) {
@@ -102,12 +109,18 @@ public final class ShardClock {
         setbackEndTimestamp = lastTimestamp + MIN_SETBACK_NANOS;
     }
 
-    /** Returns the highest timestamp that this shard may have issued by {@code timeNanos}. It is higher if clocks were set back across that time. */
+    /**
+     * Returns the highest timestamp that this shard may have issued by {@code timeNanos}. It is higher if clocks were
+     * set back across that time.
+     */
     public long findMaxTimestampAt(long timeNanos) {
         return timeNanos >= setbackStartNanos ? Math.max(timeNanos, setbackEndTimestamp) : timeNanos;
     }
 
-    /** Returns an upper bound of the entry's time, even if it is unstamped, or {@code UNSTAMPED} if its leader had no reference time. */
+    /**
+     * Returns an upper bound of the entry's time, even if it is unstamped, or {@code UNSTAMPED} if its leader had no
+     * reference time.
+     */
     public long getLatestTimeNanos() {
         return latestTimeNanos;
     }

@@ -5,7 +5,10 @@ import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.protocol.Protocol;
 import java.util.Arrays;
 
-/** Counts, for the venue and for each instrument, the halts and resumes that took effect while the shard could log no event. */
+/**
+ * Counts, for the venue and for each instrument, the halts and resumes that took effect while the shard could log no
+ * event.
+ */
 public final class UnloggedHalts {
     public static final int FIRST_RULES_VERSION = 5;
 

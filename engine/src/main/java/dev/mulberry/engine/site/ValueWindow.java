@@ -4,8 +4,9 @@ import dev.mulberry.protocol.Values;
 import java.util.Arrays;
 
 /**
- * A sliding sum in {@link #CELL_COUNT} longs. Each bucket spans an eighth of the interval, and a value counts for at least nine
- * eighths and at most ten, so one that is added up to an eighth late still meets every value of its interval.
+ * A sliding sum in {@link #CELL_COUNT} longs. Each bucket spans an eighth of the interval, and a value counts for at
+ * least nine eighths and at most ten, so one that is added up to an eighth late still meets every value of its
+ * interval.
  */
 public final class ValueWindow {
     public static final int BUCKETS_PER_INTERVAL = 8;
@@ -17,7 +18,10 @@ public final class ValueWindow {
 
     private ValueWindow() {}
 
-    /** Adds {@code value} at {@code nowNanos}, which never decreases, and returns the sum. Cells that are all 0 are an empty window. */
+    /**
+     * Adds {@code value} at {@code nowNanos}, which never decreases, and returns the sum. Cells that are all 0 are an
+     * empty window.
+     */
     public static long addValue(long[] cells, long nowNanos, int intervalMillis, long value) {
         long bucket = nowNanos / (intervalMillis * ShardClock.NANOS_PER_MILLI / BUCKETS_PER_INTERVAL);
         for (long expired = Math.max(cells[LAST_BUCKET], bucket - BUCKET_COUNT) + 1; expired <= bucket; expired++) {

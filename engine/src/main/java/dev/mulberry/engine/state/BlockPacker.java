@@ -8,11 +8,12 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
- * Removes the zero bytes from the blocks of a snapshot, after an exclusive or of each cell with the one in the previous row.
- * That leaves a fifth of the bytes for the compressor, which is several times slower; see journal/decisions/paged-state.md.
+ * Removes the zero bytes from the blocks of a snapshot, after an exclusive or of each cell with the one in the previous
+ * row. That leaves a fifth of the bytes for the compressor, which is several times slower; see
+ * journal/decisions/paged-state.md.
  *
- * <p>A block is its length and then groups of 8 cells. A group is a byte with one bit for each non-zero cell, and for each of
- * those a byte with one bit for each non-zero byte, followed by those bytes.
+ * <p>A block is its length and then groups of 8 cells. A group is a byte with one bit for each non-zero cell, and for
+ * each of those a byte with one bit for each non-zero byte, followed by those bytes.
  */
 final class BlockPacker {
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);

@@ -3,8 +3,8 @@ package dev.mulberry.engine.state;
 import org.agrona.BitUtil;
 
 /**
- * Loads many cache lines together. Java has no prefetch instruction, but the misses of a short loop of independent reads overlap, so
- * each costs about a tenth of a dependent one. It changes no state, and a stale address is harmless.
+ * Loads many cache lines together. Java has no prefetch instruction, but the misses of a short loop of independent
+ * reads overlap, so each costs about a tenth of a dependent one. It changes no state, and a stale address is harmless.
  */
 public final class CacheLineLoader {
     private static final int CAPACITY = 1024;

@@ -5,8 +5,9 @@ import java.util.Objects;
 import org.agrona.UnsafeApi;
 
 /**
- * Accesses the columns of a row whose address {@link Table} has resolved. Code on the order path resolves a row once, because that
- * costs more instructions than the access itself. Columns are not checked, so none may come from unvalidated input.
+ * Accesses the columns of a row whose address {@link Table} has resolved. Code on the order path resolves a row once,
+ * because that costs more instructions than the access itself. Columns are not checked, so none may come from
+ * unvalidated input.
  */
 public final class Cells {
     /** An even int column is the low half of its long column. */

@@ -5,8 +5,9 @@ import static dev.mulberry.engine.state.Table.NO_ROW;
 import java.util.Arrays;
 
 /**
- * The free rows of a table, linked through the rows themselves. A page without a live row is <em>released</em>: its rows leave the
- * list and its memory returns to the {@link NativeHeap}. Released pages are used again before the table grows.
+ * The free rows of a table, linked through the rows themselves. A page without a live row is <em>released</em>: its
+ * rows leave the list and its memory returns to the {@link NativeHeap}. Released pages are used again before the table
+ * grows.
  */
 abstract class FreeList {
     /** With one, a table whose size varies around a page boundary would release and clear that page all the time. */

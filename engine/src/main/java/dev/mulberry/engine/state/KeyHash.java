@@ -1,6 +1,8 @@
 package dev.mulberry.engine.state;
 
-/** The hash function behind bucket numbers and tree shapes. It is part of the snapshot format, so no library's is used. */
+/**
+ * The hash function behind bucket numbers and tree shapes. It is part of the snapshot format, so no library's is used.
+ */
 public final class KeyHash {
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 

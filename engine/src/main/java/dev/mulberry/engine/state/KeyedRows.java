@@ -3,8 +3,8 @@ package dev.mulberry.engine.state;
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
 /**
- * Rows indexed by a pair of longs, the first not negative. Several rows may have one key. The index uses linear hashing:
- * an insertion splits at most two buckets, so there is never a full rehash.
+ * Rows indexed by a pair of longs, the first not negative. Several rows may have one key. The index uses linear
+ * hashing: an insertion splits at most two buckets, so there is never a full rehash.
  */
 public class KeyedRows extends RowPool {
     private static final int FIRST_KEY = 0;

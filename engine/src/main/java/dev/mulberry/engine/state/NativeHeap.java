@@ -7,8 +7,8 @@ import org.agrona.BitUtil;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
- * The native memory of all engines of the process, with one free list per allocation size. Thread-safe. Nothing is returned to the
- * operating system, so a stale address never faults. No result depends on an address.
+ * The native memory of all engines of the process, with one free list per allocation size. Thread-safe. Nothing is
+ * returned to the operating system, so a stale address never faults. No result depends on an address.
  */
 public final class NativeHeap {
     private static final long NULL_ADDRESS = 0;
@@ -27,7 +27,10 @@ public final class NativeHeap {
 
     private NativeHeap() {}
 
-    /** Adds a slab of {@code byteCount} and touches it, so that allocations from it cause no page fault. Returns its address. */
+    /**
+     * Adds a slab of {@code byteCount} and touches it, so that allocations from it cause no page fault. Returns its
+     * address.
+     */
     public static long reserveBytes(long byteCount) {
         MemorySegment slab = Arena.global().allocate(BitUtil.align(byteCount, HUGE_PAGE_BYTES), HUGE_PAGE_BYTES);
         synchronized (LOCK) {

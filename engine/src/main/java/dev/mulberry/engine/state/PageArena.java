@@ -5,8 +5,8 @@ import java.lang.ref.Reference;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
- * Owns the native memory of one store's tables, and frees it when closed or unreachable. Code that holds an address must therefore
- * keep the arena reachable, usually through its engine, until the last access.
+ * Owns the native memory of one store's tables, and frees it when closed or unreachable. Code that holds an address
+ * must therefore keep the arena reachable, usually through its engine, until the last access.
  */
 final class PageArena {
     private static final Cleaner CLEANER = Cleaner.create();
@@ -36,7 +36,9 @@ final class PageArena {
         }
     }
 
-    /** Allocates memory that only {@link #close} frees. Most directories have two entries, so they share cache lines. */
+    /**
+     * Allocates memory that only {@link #close} frees. Most directories have two entries, so they share cache lines.
+     */
     long allocateDirectory(int entryCount) {
         long byteCount = (long) entryCount * Long.BYTES;
         if (byteCount >= DIRECTORY_CHUNK_BYTES) {

@@ -2,7 +2,10 @@ package dev.mulberry.engine.state;
 
 import java.util.Arrays;
 
-/** Loads the next free row of each pool that is in frequent use, which is about a fifth of an engine's pools. It changes no state. */
+/**
+ * Loads the next free row of each pool that is in frequent use, which is about a fifth of an engine's pools. It changes
+ * no state.
+ */
 public final class PoolPrefetcher {
     private static final int CALLS_PER_SELECTION = 256;
 

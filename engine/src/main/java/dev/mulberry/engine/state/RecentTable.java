@@ -3,8 +3,8 @@ package dev.mulberry.engine.state;
 /**
  * A map of the most recently added keys: a ring of entries, each chained to the previous entry of its bucket.
  *
- * <p>A chain ends where it reaches an evicted sequence number, so eviction unlinks nothing and an insertion is an append
- * plus one bucket update. Few buckets stay in the cache, and many make a search short.
+ * <p>A chain ends where it reaches an evicted sequence number, so eviction unlinks nothing and an insertion is an
+ * append plus one bucket update. Few buckets stay in the cache, and many make a search short.
  */
 public final class RecentTable {
     public static final long ABSENT = -1;

@@ -5,7 +5,8 @@ import java.util.List;
 import java.util.function.IntUnaryOperator;
 
 /**
- * Counts the rows and the retained requests that accounts hold in one engine. It is not replicated state, and no result may depend on it.
+ * Counts the rows and the retained requests that accounts hold in one engine. It is not replicated state, and no result
+ * may depend on it.
  *
  * <p>Any thread may read the counts. They are not synchronized, so a reader may see slightly old values.
  */

@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  * Owns every table and scalar of one engine. Components create them in their constructors only, and keep no replicated
  * value in a Java field that {@link #addScalar} has not registered.
  *
- * <p>Snapshots identify each part by its name, so a released name never changes. A new part, or a new last row or column,
- * needs no new format: restoring an older snapshot leaves it as it was created. Entries of older rules versions must not
- * write to it, because replicas restore their snapshots at different indexes.
+ * <p>Snapshots identify each part by its name, so a released name never changes. A new part, or a new last row or
+ * column, needs no new format: restoring an older snapshot leaves it as it was created. Entries of older rules versions
+ * must not write to it, because replicas restore their snapshots at different indexes.
  */
 public final class StateStore {
     private final SortedMap<String, Table> tables = new TreeMap<>();
@@ -75,7 +75,10 @@ public final class StateStore {
         return scalar;
     }
 
-    /** Makes a component's own field part of the state. On the order path, that saves the cache miss of a {@link Scalar}. */
+    /**
+     * Makes a component's own field part of the state. On the order path, that saves the cache miss of a
+     * {@link Scalar}.
+     */
     public void addScalar(String name, LongSupplier getter, LongConsumer setter) {
         addPart(scalars, name, new ScalarAccessor(getter, setter));
     }
@@ -85,13 +88,18 @@ public final class StateStore {
         return addPart(obsoleteTables, name, createUnnamedTable(width));
     }
 
-    /** Makes {@link #restore} read the table {@code name} of an older snapshot into {@code width} columns of {@code table}. */
+    /**
+     * Makes {@link #restore} read the table {@code name} of an older snapshot into {@code width} columns of
+     * {@code table}.
+     */
     public void addMergedTable(String name, Table table, int firstColumn, int width) {
         Objects.checkFromIndexSize(firstColumn, width, table.getWidth());
         addPart(mergedTables, name, new ColumnRange(table, firstColumn, width));
     }
 
-    /** Has {@code listener} run after {@link #restore}, to recompute the fields that a component derives from its state. */
+    /**
+     * Has {@code listener} run after {@link #restore}, to recompute the fields that a component derives from its state.
+     */
     public void addRestoreListener(Runnable listener) {
         restoreListeners.add(listener);
     }
@@ -128,7 +136,10 @@ public final class StateStore {
         return formatVersion;
     }
 
-    /** Frees the tables' memory. With an open snapshot, that happens only once the snapshot and this store are unreachable. */
+    /**
+     * Frees the tables' memory. With an open snapshot, that happens only once the snapshot and this store are
+     * unreachable.
+     */
     public void close() {
         tables.values().forEach(Table::close);
         if (!hasOpenSnapshot()) {
@@ -146,7 +157,9 @@ public final class StateStore {
         rowMeter.countRestoredRows();
     }
 
-    /** Frees the pages that have no live row. Call it between entries, when nothing reads a row that it has just freed. */
+    /**
+     * Frees the pages that have no live row. Call it between entries, when nothing reads a row that it has just freed.
+     */
     public void releaseEmptyPages() {
         if (pageReleaseRequested) {
             pageReleaseRequested = false;

@@ -23,7 +23,10 @@ public final class SumTrees {
 
     private final TreeNodes nodes;
 
-    /** For each weight, the tree and the result of the last {@link #findFirstWeighted}, which one order calls several times. */
+    /**
+     * For each weight, the tree and the result of the last {@link #findFirstWeighted}, which one order calls several
+     * times.
+     */
     private final int[] firstRowCache = new int[2 * WEIGHT_COUNT];
 
     /** Creates empty trees over {@code rows}, whose long column {@code entryColumn} they own. */
@@ -114,7 +117,10 @@ public final class SumTrees {
         nodes.prefetchRows(getRoot(tree), lineCount, loader);
     }
 
-    /** Adds the row's entry and its node's header, which it finds in the row. Returns the entry, or {@code NO_ROW} if it is in a root. */
+    /**
+     * Adds the row's entry and its node's header, which it finds in the row. Returns the entry, or {@code NO_ROW} if it
+     * is in a root.
+     */
     public int prefetchLeafEntry(int row, CacheLineLoader loader) {
         int entry = nodes.getLeafEntry(row);
         nodes.prefetchEntry(entry, loader);

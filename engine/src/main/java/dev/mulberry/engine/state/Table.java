@@ -7,10 +7,11 @@ import org.agrona.BitUtil;
 import org.agrona.collections.LongArrayList;
 
 /**
- * A sparse array of fixed-width rows of {@code long}s, in native pages that are allocated as they are written. Unwritten cells read as 0.
+ * A sparse array of fixed-width rows of {@code long}s, in native pages that are allocated as they are written.
+ * Unwritten cells read as 0.
  *
- * <p>A snapshot works in blocks of up to 8 KiB, so that a write during one copies little; see {@link TableCapture}. A small table has
- * one block per page. Beyond 16 blocks it has 16 per page, so that its directory stays in the cache.
+ * <p>A snapshot works in blocks of up to 8 KiB, so that a write during one copies little; see {@link TableCapture}. A
+ * small table has one block per page. Beyond 16 blocks it has 16 per page, so that its directory stays in the cache.
  *
  * <p>Columns of {@code int}s are numbered in halves: int columns 2n and 2n + 1 occupy long column n. {@link RowLayout}
  * assigns both kinds.
@@ -42,7 +43,10 @@ public final class Table {
     /** Pages that this table no longer uses, and that an open capture may read. */
     private final LongArrayList retiredPages = new LongArrayList(new long[0], 0, LongArrayList.DEFAULT_NULL_VALUE);
 
-    /** The address of {@link #pageCount} page addresses and a final {@link #ZERO_PAGE}, which stands for all higher rows. */
+    /**
+     * The address of {@link #pageCount} page addresses and a final {@link #ZERO_PAGE}, which stands for all higher
+     * rows.
+     */
     private long directory = EMPTY_DIRECTORY;
 
     private int pageCount;
@@ -51,8 +55,8 @@ public final class Table {
     private boolean closed;
 
     /**
-     * 0 while {@link #captures} has any, and otherwise all ones. It sends writes to the slow path without a branch of their own,
-     * which the compiler would drop until the first snapshot and then recompile everywhere.
+     * 0 while {@link #captures} has any, and otherwise all ones. It sends writes to the slow path without a branch of
+     * their own, which the compiler would drop until the first snapshot and then recompile everywhere.
      */
     private long writeMask = -1;
 
@@ -93,7 +97,10 @@ public final class Table {
         setInt(row, intColumn, value ? bits | mask : bits & ~mask);
     }
 
-    /** Returns the address of a row, for reading with {@link Cells}. It is valid until the next write to an unallocated block. */
+    /**
+     * Returns the address of a row, for reading with {@link Cells}. It is valid until the next write to an unallocated
+     * block.
+     */
     public long getAddress(int row) {
         return getPage(row) + getOffset(row);
     }
@@ -187,7 +194,9 @@ public final class Table {
         retiredPages.clear();
     }
 
-    /** Columns are constants or validated sites, so only tests check them. The check would cost 4% of the engine's time. */
+    /**
+     * Columns are constants or validated sites, so only tests check them. The check would cost 4% of the engine's time.
+     */
     private int checkColumn(int column) {
         assert isValidColumn(column) : column;
         return column;

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The content of a {@link Table} at one moment, which another thread reads block by block while the engine writes on.
  *
- * <p>The engine saves a copy of a block before its first write to it. The reader copies the live block and then marks it
- * as read, in one atomic step with looking for a saved copy. If there is none, no write preceded that step, so the
+ * <p>The engine saves a copy of a block before its first write to it. The reader copies the live block and then marks
+ * it as read, in one atomic step with looking for a saved copy. If there is none, no write preceded that step, so the
  * reader's copy is right. Neither thread waits, and the engine copies no block that has been read.
  */
 final class TableCapture {
@@ -59,7 +59,9 @@ final class TableCapture {
         }
     }
 
-    /** Reads a block, once, into {@code target}. Returns false, leaving {@code target} undefined, if it is all zeros. */
+    /**
+     * Reads a block, once, into {@code target}. Returns false, leaving {@code target} undefined, if it is all zeros.
+     */
     boolean readBlock(int block, long[] target) {
         if (!isAllocated(block)) {
             return false;

@@ -3,8 +3,8 @@ package dev.mulberry.engine.state;
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
 /**
- * Numbered search trees threaded through the rows of another table, ordered by (major key, minor key). Unlike {@link
- * SumTrees}, an empty tree costs only its root reference.
+ * Numbered search trees threaded through the rows of another table, ordered by (major key, minor key). Unlike
+ * {@link SumTrees}, an empty tree costs only its root reference.
  *
  * <p>A row's heap priority is a hash of its number, so the shape is deterministic and independent of the keys.
  *

@@ -2,7 +2,8 @@ package dev.mulberry.engine.state;
 
 /**
  * The nodes of {@link SumTrees}. A node is 16 rows of one cache line each: a header, whose row number names the node,
- * and 15 slots for entries. An entry's child is a node or, in a leaf, a row of the indexed table, and refers back to it.
+ * and 15 slots for entries. An entry's child is a node or, in a leaf, a row of the indexed table, and refers back to
+ * it.
  *
  * <p>An entry stays in its slot, and the header lists the slots in key order, four bits each. An insertion or removal
  * thus writes the header and one entry, and no reference to another entry changes.
@@ -265,7 +266,9 @@ final class TreeNodes {
         }
     }
 
-    /** Adds a zeroed entry at {@code index} of a node that is not full. The lowest free slot keeps small nodes dense. */
+    /**
+     * Adds a zeroed entry at {@code index} of a node that is not full. The lowest free slot keeps small nodes dense.
+     */
     int addEntry(int node, int index) {
         long header = getWritableAddress(node);
         int slot = Integer.numberOfTrailingZeros(~(Cells.getInt(header, USED_SLOTS) | 1));

@@ -1,11 +1,12 @@
 package dev.mulberry.engine.state;
 
 /**
- * The work that may be done before yielding, counted in rows visited. Code that loops over rows reports them here, and the owner
- * starts no further step once the budget is exhausted. A step is never interrupted, so each must bound its own rows.
+ * The work that may be done before yielding, counted in rows visited. Code that loops over rows reports them here, and
+ * the owner starts no further step once the budget is exhausted. A step is never interrupted, so each must bound its
+ * own rows.
  *
- * <p>An engine resets its budget for each entry, so it is not part of the state. It decides which entry logs an event, so a count
- * must follow from the replicated state alone: never from the shape of a tree, a hint or a query.
+ * <p>An engine resets its budget for each entry, so it is not part of the state. It decides which entry logs an event,
+ * so a count must follow from the replicated state alone: never from the shape of a tree, a hint or a query.
  */
 public final class WorkBudget {
     /** Entries of earlier rules versions ignore the budget. */

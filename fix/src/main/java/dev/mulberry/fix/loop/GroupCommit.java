@@ -11,9 +11,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Holds back every message to a client and every request to the venue until the state that produced it is on disk.
  *
- * <p>Sequence numbers, orders and report cursors share one transaction, which commits only between steps. A crash therefore
- * returns the gateway to a state that is consistent with everything that anyone has received from it. The loop runs
- * further steps while a transaction is being synced.
+ * <p>Sequence numbers, orders and report cursors share one transaction, which commits only between steps. A crash
+ * therefore returns the gateway to a state that is consistent with everything that anyone has received from it. The
+ * loop runs further steps while a transaction is being synced.
  */
 public final class GroupCommit {
     private static final Logger LOGGER = LoggerFactory.getLogger(GroupCommit.class);

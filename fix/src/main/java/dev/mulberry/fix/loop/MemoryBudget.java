@@ -7,8 +7,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
 /**
- * Limits the heap that connections hold in queues and buffers. A connection above its own limit is evicted, and so is the
- * largest one whenever all together exceed the gateway's. Thread-safe.
+ * Limits the heap that connections hold in queues and buffers. A connection above its own limit is evicted, and so is
+ * the largest one whenever all together exceed the gateway's. Thread-safe.
  */
 public final class MemoryBudget {
     public static final long MAX_CONNECTION_BYTES = 64L << 20;
@@ -32,7 +32,10 @@ public final class MemoryBudget {
         return shares.size() < getMaxConnectionCount();
     }
 
-    /** Opens a share. {@code evictionAction} receives the bytes that it held, once and on any thread, and must not block. */
+    /**
+     * Opens a share. {@code evictionAction} receives the bytes that it held, once and on any thread, and must not
+     * block.
+     */
     public Share openShare(LongConsumer evictionAction) {
         Share share = new Share(evictionAction);
         shares.add(share);

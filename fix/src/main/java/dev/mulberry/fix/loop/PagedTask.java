@@ -7,8 +7,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Work of any size, divided into pages of bounded size. Other sessions run between two pages, and the gateway may commit or
- * crash there, so each page must leave a consistent state.
+ * Work of any size, divided into pages of bounded size. Other sessions run between two pages, and the gateway may
+ * commit or crash there, so each page must leave a consistent state.
  */
 public interface PagedTask {
     /** The number of rows or messages in a page, which then takes about 0.3 ms. */

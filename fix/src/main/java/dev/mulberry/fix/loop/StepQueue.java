@@ -10,11 +10,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs steps of one connection in order on the gateway's event loop. A step may first wait for a lookup at the venue; the
- * steps behind it wait too, and other queues do not.
+ * Runs steps of one connection in order on the gateway's event loop. A step may first wait for a lookup at the venue;
+ * the steps behind it wait too, and other queues do not.
  *
- * <p>Queues take turns. A turn is a bounded batch of steps, and ends early after one page of a {@link PagedTask}. A long queue
- * pauses its source, and the queue itself waits while its output is blocked.
+ * <p>Queues take turns. A turn is a bounded batch of steps, and ends early after one page of a {@link PagedTask}. A
+ * long queue pauses its source, and the queue itself waits while its output is blocked.
  */
 public final class StepQueue {
     /** The two ends of a queue. */

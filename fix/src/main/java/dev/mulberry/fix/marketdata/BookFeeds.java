@@ -33,8 +33,8 @@ import quickfix.field.SubscriptionRequestType;
 import quickfix.field.Text;
 
 /**
- * Serves one connection's MarketDataRequests from the venue's book subscriptions. A feed holds only the latest unsent book, so
- * a slow client skips intermediate states instead of falling behind.
+ * Serves one connection's MarketDataRequests from the venue's book subscriptions. A feed holds only the latest unsent
+ * book, so a slow client skips intermediate states instead of falling behind.
  */
 public final class BookFeeds {
     private static final int MAX_FEED_COUNT = 4096;
@@ -87,7 +87,10 @@ public final class BookFeeds {
         feedsByRequestId.values().forEach(feeds -> feeds.forEach(Feed::scheduleSnapshot));
     }
 
-    /** Keeps the books that are older than {@code report} from following it. The venue sends no such book after the report. */
+    /**
+     * Keeps the books that are older than {@code report} from following it. The venue sends no such book after the
+     * report.
+     */
     public void onReport(Report report) {
         feedsByInstrumentId
                 .getOrDefault(report.instrumentId(), Set.of())

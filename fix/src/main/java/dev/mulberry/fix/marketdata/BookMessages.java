@@ -38,7 +38,10 @@ final class BookMessages {
                 .setGroup(NoMDEntries.FIELD, entries);
     }
 
-    /** Returns nothing if the books look the same to the client. Deletions come first, so its book never exceeds the depth. */
+    /**
+     * Returns nothing if the books look the same to the client. Deletions come first, so its book never exceeds the
+     * depth.
+     */
     static Optional<OutboundMessage> describeChanges(BookRequest request, Book previous, Book current) {
         List<OutboundFields> entries = new ArrayList<>();
         for (String entryType : request.entryTypes()) {

@@ -5,8 +5,8 @@ import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
- * Runs the large queries of all sessions one at a time. An answer counts toward the memory budget only once it is complete, so
- * the incomplete ones need a bound of their own. Confined to the event loop.
+ * Runs the large queries of all sessions one at a time. An answer counts toward the memory budget only once it is
+ * complete, so the incomplete ones need a bound of their own. Confined to the event loop.
  */
 public final class SerialQueries {
     private final Executor eventLoop;

@@ -121,7 +121,10 @@ public sealed class InboundFields permits InboundMessage {
         return symbol;
     }
 
-    /** Returns each name that the venue may have for the instrument: Symbol, SecurityID, and the national number in an ISIN. */
+    /**
+     * Returns each name that the venue may have for the instrument: Symbol, SecurityID, and the national number in an
+     * ISIN.
+     */
     public Set<String> listPossibleSymbols() {
         Set<String> symbols = new LinkedHashSet<>();
         for (String name : List.of(getSymbol(), getText(SecurityID.FIELD))) {

@@ -60,8 +60,8 @@ public final class InboundMessage extends InboundFields {
     }
 
     /**
-     * Returns null if {@code text} is garbled, as by a tag that is not a number. A resend that is garbled too gets a violation
-     * instead, because ignoring it would leave its gap open for ever.
+     * Returns null if {@code text} is garbled, as by a tag that is not a number. A resend that is garbled too gets a
+     * violation instead, because ignoring it would leave its gap open for ever.
      */
     public static @Nullable InboundMessage parseMessage(String text, Instant arrivalTime) {
         DataDictionary dictionary = getDictionary();
@@ -191,7 +191,9 @@ public final class InboundMessage extends InboundFields {
         }
     }
 
-    /** Records the end of the message's wait in the gateway, as behind a sequence gap, and the time since it was sent. */
+    /**
+     * Records the end of the message's wait in the gateway, as behind a sequence gap, and the time since it was sent.
+     */
     public void recordProcessingTime(Instant now, Duration delaySinceSending) {
         this.delaySinceSending = delaySinceSending;
         queueDelay = Duration.between(arrivalTime, now);

@@ -40,7 +40,7 @@ public final class RequestRefusal extends Exception {
         return new RequestRefusal(Reason.OUTCOME_UNKNOWN, "this copy was not placed, because the first may have run");
     }
 
-    /** Converts the failure of a future of the client library.  Its message is a reason and a detail. */
+    /** Converts the failure of a future of the client library. Its message is a reason and a detail. */
     public static RequestRefusal fromFailure(Throwable failure) {
         return switch (failure instanceof CompletionException ? failure.getCause() : failure) {
             case RequestRefusal refusal -> refusal;

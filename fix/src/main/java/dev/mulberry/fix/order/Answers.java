@@ -231,7 +231,9 @@ final class Answers {
                         .set(Text.FIELD, refusal.getText());
     }
 
-    /** The stock dictionary lists 99 (other) but declares the field a single character, so validating clients reject 99. */
+    /**
+     * The stock dictionary lists 99 (other) but declares the field a single character, so validating clients reject 99.
+     */
     private static Object encodeMassCancelRefusal(RequestRefusal refusal) {
         return switch (refusal.getReason()) {
             case INVALID_ARGUMENT -> MassCancelRejectReason.MASS_CANCEL_NOT_SUPPORTED;

@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
 final class ClientReferences {
     private ClientReferences() {}
 
-    /** FIX sets no limit on these fields, so a text that the venue cannot record is shortened instead of being refused. */
+    /**
+     * FIX sets no limit on these fields, so a text that the venue cannot record is shortened instead of being refused.
+     */
     static ClientReference createReference(String clientOrderId, @Nullable Booking booking) {
         return booking == null
                 ? ClientReference.ofUncheckedTexts(clientOrderId, "", "")

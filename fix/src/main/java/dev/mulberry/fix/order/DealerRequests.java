@@ -28,8 +28,8 @@ import quickfix.field.MsgType;
 import quickfix.field.Text;
 
 /**
- * Runs a dealer's changes of its own controls, one at a time. FIX 4.4 has no message for them, so each is a News whose Headline
- * names the change and whose lines are its arguments.
+ * Runs a dealer's changes of its own controls, one at a time. FIX 4.4 has no message for them, so each is a News whose
+ * Headline names the change and whose lines are its arguments.
  */
 public final class DealerRequests {
     private static final String BLOCK = "BLOCK_COUNTERPARTY";

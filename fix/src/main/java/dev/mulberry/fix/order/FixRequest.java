@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clOrdId empty for a request that the gateway makes by itself
  * @param site the site to which it was first sent
- * @param targetRequestId the order or posting that it changes or replaces; for a trader's replacement order, its {@code REPLACE}
+ * @param targetRequestId the order or posting that it changes or replaces; for a trader's replacement order, its
+ *     {@code REPLACE}
  * @param terms null only for a mass cancel of every instrument, and for the kinds that are never sent
  * @param quotes the quote message that it answers, if any
  * @param refusal the answer to a client's request that was rejected
@@ -162,7 +163,9 @@ record FixRequest(
         return kind == Kind.POST || kind == Kind.ORDER;
     }
 
-    /** Only an order or a posting takes {@code reference}. It is not stored, because no later connection resends those. */
+    /**
+     * Only an order or a posting takes {@code reference}. It is not stored, because no later connection resends those.
+     */
     Request toVenueRequest(ClientReference reference) {
         if (terms == null) {
             return MassCancel.ofAllInstruments(id);

@@ -10,8 +10,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Checks a message that takes several venue requests before the first of them is sent. It uses the details that the venue gave
- * last, and passes an instrument without any, because the venue checks each request again. Thread-safe.
+ * Checks a message that takes several venue requests before the first of them is sent. It uses the details that the
+ * venue gave last, and passes an instrument without any, because the venue checks each request again. Thread-safe.
  */
 public final class InstrumentChecks {
     /** Messages share a lookup, whose answer can precede the last of them by a moment. */

@@ -9,8 +9,8 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Keeps the latest accepted mass cancel of each scope open, and repeats it at each logon. A mass cancel has no final report, so
- * nothing shows that it reached the other sites before its own was lost.
+ * Keeps the latest accepted mass cancel of each scope open, and repeats it at each logon. A mass cancel has no final
+ * report, so nothing shows that it reached the other sites before its own was lost.
  */
 final class MassCancelRepeats {
     private final Map<Optional<Instrument>, Long> requestIdsByScope = new HashMap<>();

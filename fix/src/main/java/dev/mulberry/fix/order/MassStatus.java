@@ -12,8 +12,8 @@ import quickfix.field.MassStatusReqID;
 import quickfix.field.TotNumReports;
 
 /**
- * Answers one OrderMassStatusRequest. It first lists the open orders, because each report carries their number. Each report
- * shows its order as it is when that report is sent.
+ * Answers one OrderMassStatusRequest. It first lists the open orders, because each report carries their number. Each
+ * report shows its order as it is when that report is sent.
  */
 final class MassStatus {
     private final OrderStore orders;

@@ -25,7 +25,10 @@ import org.jspecify.annotations.Nullable;
 public final class OrderStore implements RestoreGuard.RequestLog {
     static final Duration RETENTION = Duration.ofDays(7);
 
-    /** The JSON field with the time of an ended order's last change. Only {@link Statement#DELETE_EXPIRED_ORDERS} reads it. */
+    /**
+     * The JSON field with the time of an ended order's last change. Only {@link Statement#DELETE_EXPIRED_ORDERS} reads
+     * it.
+     */
     static final String END_MICROS = "endMicros";
 
     private record RequestRow(FixRequest request, boolean open) {}
@@ -239,7 +242,10 @@ public final class OrderStore implements RestoreGuard.RequestLog {
                 .flatMap(row -> findOrder(row.orderId()));
     }
 
-    /** Deletes the orders that ended before the retention period, and the older requests that have no order. Ids are times in microseconds. */
+    /**
+     * Deletes the orders that ended before the retention period, and the older requests that have no order. Ids are
+     * times in microseconds.
+     */
     void deleteExpiredRows(Instant now) {
         long limitId = TimeUnit.MILLISECONDS.toMicros(now.minus(RETENTION).toEpochMilli());
         for (Statement statement : List.of(Statement.DELETE_EXPIRED_ORDERS, Statement.DELETE_EXPIRED_REQUESTS)) {

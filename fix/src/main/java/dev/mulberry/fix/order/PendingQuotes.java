@@ -156,7 +156,10 @@ final class PendingQuotes {
         }
     }
 
-    /** Returns whether the request's outcome is known, and rejects its entry if its posting ended without having been live. */
+    /**
+     * Returns whether the request's outcome is known, and rejects its entry if its posting ended without having been
+     * live.
+     */
     private boolean settleRequest(PendingEntry pending, FixRequest request) {
         FixOrder order = orders.findOrder(request.orderId()).orElse(null);
         if (order == null) {
@@ -178,7 +181,10 @@ final class PendingQuotes {
         return wasLive || !order.canFill();
     }
 
-    /** Cancels the entry's sides, so that a rejected quote leaves its instrument unquoted, unless a later quote has repriced them. */
+    /**
+     * Cancels the entry's sides, so that a rejected quote leaves its instrument unquoted, unless a later quote has
+     * repriced them.
+     */
     private void rejectEntry(PendingEntry pending, RequestRefusal refusal) {
         QuoteBatch.Entry entry = pending.getEntry();
         if (entry.rejection() != null) {
@@ -193,7 +199,10 @@ final class PendingQuotes {
         }
     }
 
-    /** Releases up to 0.5.0 stored neither an entry's trades nor a side's reprices, so any fill of such a side may have this QuoteID. */
+    /**
+     * Releases up to 0.5.0 stored neither an entry's trades nor a side's reprices, so any fill of such a side may have
+     * this QuoteID.
+     */
     private boolean hasUnrecordedTrade(PendingEntry pending) {
         return !pending.getEntry().traded()
                 && listSides(pending.getEntry()).stream()

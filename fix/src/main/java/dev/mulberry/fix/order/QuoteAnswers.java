@@ -39,8 +39,8 @@ final class QuoteAnswers {
     private QuoteAnswers() {}
 
     /**
-     * Returns the answer, unless the QuoteResponseLevel asks for none. An entry that has traded is never called rejected, but Text
-     * says why it was withdrawn.
+     * Returns the answer, unless the QuoteResponseLevel asks for none. An entry that has traded is never called
+     * rejected, but Text says why it was withdrawn.
      *
      * @param refusal rejects the message as a whole
      * @param defaultText the Text of an answer without a rejection

@@ -54,7 +54,10 @@ final class QuoteParser {
         return hash;
     }
 
-    /** Returns the quoted sides, the bid first. The quantity of a side that has only a price is {@code Protocol.UNCHANGED}. */
+    /**
+     * Returns the quoted sides, the bid first. The quantity of a side that has only a price is
+     * {@code Protocol.UNCHANGED}.
+     */
     static List<Terms> parseSides(
             InboundMessage message,
             InboundFields quoteSet,

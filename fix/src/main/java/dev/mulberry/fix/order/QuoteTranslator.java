@@ -33,9 +33,9 @@ import quickfix.field.QuoteSetID;
 
 /**
  * Turns a dealer's quotes into postings. A session has one quote per instrument, with one posting per side. A size
- * cancels the side's posting and posts another, so it means "open now" whatever has filled. That holds for an unchanged size too,
- * because a fill may be on its way from another site; the venue then keeps the time priority. A price alone is an amend.
- * {@link ReplacedSides} accounts for what other sites fill of the cancelled posting.
+ * cancels the side's posting and posts another, so it means "open now" whatever has filled. That holds for an unchanged
+ * size too, because a fill may be on its way from another site; the venue then keeps the time priority. A price alone
+ * is an amend. {@link ReplacedSides} accounts for what other sites fill of the cancelled posting.
  */
 final class QuoteTranslator {
     /** Bounds one step, because a message is consumed as a whole. */
@@ -273,7 +273,9 @@ final class QuoteTranslator {
         }
     }
 
-    /** @param current the side that stood until this message. One that was withdrawn earlier has lost its time priority */
+    /**
+     * @param current the side that stood until this message. One that was withdrawn earlier has lost its time priority
+     */
     private void placeSide(
             InboundMessage message, Change change, Terms terms, long postedQuantity, @Nullable FixOrder current) {
         if (current != null && isReprice(terms)) {
@@ -298,7 +300,10 @@ final class QuoteTranslator {
         }
     }
 
-    /** Also cancels a side whose earlier cancel is unanswered, so that the answer to this message cannot precede its end. */
+    /**
+     * Also cancels a side whose earlier cancel is unanswered, so that the answer to this message cannot precede its
+     * end.
+     */
     private void withdrawSides(List<FixOrder> sides, Change change) {
         for (FixOrder order : sides) {
             if (order.canFill() && order.state() != FixOrder.State.PENDING_CANCEL) {

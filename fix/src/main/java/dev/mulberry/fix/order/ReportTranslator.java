@@ -176,8 +176,8 @@ final class ReportTranslator {
     }
 
     /**
-     * The venue can log a final report for each copy of a resent cancel, and again for an amend whose first one was lost with its
-     * site. Only the first one answers the client's request.
+     * The venue can log a final report for each copy of a resent cancel, and again for an amend whose first one was
+     * lost with its site. Only the first one answers the client's request.
      */
     private boolean isAnswered(FixRequest request) {
         return !request.createsOrder() && orders.findOpenRequest(request.id()).isEmpty();
@@ -281,7 +281,10 @@ final class ReportTranslator {
         pendingQuotes.onOrderChanged(request.orderId());
     }
 
-    /** The request stays unanswered until the last page, so a connection that ends before it leaves the next one to repeat it. */
+    /**
+     * The request stays unanswered until the last page, so a connection that ends before it leaves the next one to
+     * repeat it.
+     */
     PagedTask onMassCancelAccepted(long requestId) {
         FixRequest request = orders.findRequest(requestId).orElseThrow();
         // Reports that lag behind the acceptance can be lost with the site. Only a pending cancel is repeated then.
@@ -307,8 +310,9 @@ final class ReportTranslator {
     }
 
     /**
-     * Busts the fills that were lost with a site; an order that they had completed is not revived. Cancels the orders that
-     * rested there, and the postings whose reported terms are void, because the other sites would fill them at older ones.
+     * Busts the fills that were lost with a site; an order that they had completed is not revived. Cancels the orders
+     * that rested there, and the postings whose reported terms are void, because the other sites would fill them at
+     * older ones.
      */
     PagedTask onHistoryLost(EventId lastSurvivor) {
         long incarnationEnd = LogPosition.pack(LogPosition.getIncarnation(lastSurvivor.position()) + 1, 0);
@@ -338,7 +342,9 @@ final class ReportTranslator {
                 .set(Text.FIELD, describeRestatement(report)));
     }
 
-    /** The venue ends a posting without a report once all its leaves are in doubt. A cancel's answer tells the client. */
+    /**
+     * The venue ends a posting without a report once all its leaves are in doubt. A cancel's answer tells the client.
+     */
     private void cancelIfExhausted(FixOrder order) {
         if (order.canFill() && order.computeLeavesQuantity() <= order.inDoubtQuantity()) {
             venue.cancelOrder(order);
@@ -478,8 +484,8 @@ final class ReportTranslator {
     }
 
     /**
-     * Sends {@code answer} as the reply to the client's cancel or replace, if there was one. What a quote message itself did
-     * to a posting is not reported, because that message has one answer.
+     * Sends {@code answer} as the reply to the client's cancel or replace, if there was one. What a quote message
+     * itself did to a posting is not reported, because that message has one answer.
      */
     private void sendAnswer(OutboundMessage answer, @Nullable FixRequest request, FixOrder previous) {
         FixOrder.QuoteSide quote = previous.quote();

@@ -116,8 +116,8 @@ final class RequestTranslator {
     }
 
     /**
-     * Returns the order of a replace, or 0. A client that has not seen the refusal yet names that order by the replace's
-     * ClOrdID, and its cancel must still find it.
+     * Returns the order of a replace, or 0. A client that has not seen the refusal yet names that order by the
+     * replace's ClOrdID, and its cancel must still find it.
      */
     private long findReplacedOrderId(InboundMessage message) {
         try {

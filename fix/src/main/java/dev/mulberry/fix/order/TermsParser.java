@@ -20,7 +20,9 @@ final class TermsParser {
 
     private TermsParser() {}
 
-    /** @param postedMinQuantity the minimum of the posting that is replaced, which may exceed the new OrderQty; else 0 */
+    /**
+     * @param postedMinQuantity the minimum of the posting that is replaced, which may exceed the new OrderQty; else 0
+     */
     static Terms parseTerms(
             InboundMessage message, InstrumentDirectory directory, FieldRules fieldRules, long postedMinQuantity)
             throws RequestRefusal {

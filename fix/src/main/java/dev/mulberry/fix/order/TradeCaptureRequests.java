@@ -44,7 +44,10 @@ import quickfix.field.TradeRequestStatus;
 import quickfix.field.TradeRequestType;
 import quickfix.field.TransactTime;
 
-/** Answers TradeCaptureReportRequests with the confirmed trades of one day. It reads one shard at a time, at the client's pace. */
+/**
+ * Answers TradeCaptureReportRequests with the confirmed trades of one day. It reads one shard at a time, at the
+ * client's pace.
+ */
 public final class TradeCaptureRequests {
     private static final Duration STABILITY_TIMEOUT = Duration.ofSeconds(5);
 

@@ -60,7 +60,9 @@ final class UnconfirmedFills {
         writeRow(new Row(fill, /* removed= */ true));
     }
 
-    /** Returns a task that removes the fills of one origin log up to {@code last}. No fill may be added while it runs. */
+    /**
+     * Returns a task that removes the fills of one origin log up to {@code last}. No fill may be added while it runs.
+     */
     PagedTask removeFillsThrough(EventId last, Consumer<Fill> visitor) {
         return () -> removePage(last, visitor);
     }

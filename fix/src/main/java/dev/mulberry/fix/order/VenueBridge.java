@@ -28,9 +28,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The venue side of one FIX connection. The venue session lives only as long as the connection, so the gateway stores no
- * secret; while a client is away its reports wait in the venue's history. Listener calls arrive on the client library's
- * thread, and only queue steps.
+ * The venue side of one FIX connection. The venue session lives only as long as the connection, so the gateway stores
+ * no secret; while a client is away its reports wait in the venue's history. Listener calls arrive on the client
+ * library's thread, and only queue steps.
  */
 public final class VenueBridge implements SessionListener {
     public static final String UNAVAILABLE_TEXT =
@@ -80,8 +80,8 @@ public final class VenueBridge implements SessionListener {
     }
 
     /**
-     * Returns the logon at the venue, which is what authenticates the FIX client. A new session's includes the start of every
-     * report stream, because the session would never receive a fill from before that.
+     * Returns the logon at the venue, which is what authenticates the FIX client. A new session's includes the start of
+     * every report stream, because the session would never receive a fill from before that.
      */
     public CompletableFuture<Session> getVenueSession() {
         return venueSession;
@@ -94,7 +94,9 @@ public final class VenueBridge implements SessionListener {
         return orders.resumeRequests();
     }
 
-    /** Shortens the next replay. The token is taken on the listener's thread, so it queues behind the reports it covers. */
+    /**
+     * Shortens the next replay. The token is taken on the listener's thread, so it queues behind the reports it covers.
+     */
     public CompletableFuture<Boolean> saveResumeToken() {
         Session session = venueSession.join();
         CompletableFuture<Boolean> saved = new CompletableFuture<>();
@@ -109,8 +111,8 @@ public final class VenueBridge implements SessionListener {
     }
 
     /**
-     * Saves a token on {@code stepExecutor} after the queue of reports has been closed. If that has dropped a history loss, the
-     * stored token stays, because the venue would not announce the loss again to a later one.
+     * Saves a token on {@code stepExecutor} after the queue of reports has been closed. If that has dropped a history
+     * loss, the stored token stays, because the venue would not announce the loss again to a later one.
      */
     public void saveFinalResumeToken(Executor stepExecutor) {
         Session session = venueSession.join();
@@ -213,7 +215,10 @@ public final class VenueBridge implements SessionListener {
         steps.addTask(0, PagedTask.createLazily(() -> getOrders().onSiteReachabilityChanged(site, reachable)));
     }
 
-    /** Cancel-on-disconnect may run before the session has reconnected, and a replacement placed after it would escape it. */
+    /**
+     * Cancel-on-disconnect may run before the session has reconnected, and a replacement placed after it would escape
+     * it.
+     */
     @Override
     public void onDisconnected(MulberryException cause) {
         if (cancelsOnDisconnect) {
@@ -228,8 +233,8 @@ public final class VenueBridge implements SessionListener {
     }
 
     /**
-     * Returns a token that repeats the queued reports. They still count as seen, so the venue must announce their loss. Call on the
-     * client library's thread.
+     * Returns a token that repeats the queued reports. They still count as seen, so the venue must announce their loss.
+     * Call on the client library's thread.
      */
     private ResumeToken takeTokenBeforeQueuedReports(Session session) {
         return session.getResumeToken()

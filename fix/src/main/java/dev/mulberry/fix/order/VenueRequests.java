@@ -102,7 +102,10 @@ final class VenueRequests {
         return id;
     }
 
-    /** Sends the order that {@code replace} asks for, and returns its id. No later connection resends it, so {@code replacedTimestamp} is not stored. */
+    /**
+     * Sends the order that {@code replace} asks for, and returns its id. No later connection resends it, so
+     * {@code replacedTimestamp} is not stored.
+     */
     long sendReplacement(FixRequest replace, Terms remainder, long replacedTimestamp) {
         long id = allocateRequestId();
         FixRequest replacement =
@@ -282,8 +285,8 @@ final class VenueRequests {
     }
 
     /**
-     * Settles an amend whose outcome is unknown, by cancelling its posting. Rejecting it would tell the dealer that the old
-     * terms stand. It stays open meanwhile, so that a restart settles it again.
+     * Settles an amend whose outcome is unknown, by cancelling its posting. Rejecting it would tell the dealer that the
+     * old terms stand. It stays open meanwhile, so that a restart settles it again.
      */
     void withdrawAmend(FixRequest amend) {
         orders.findOrder(amend.orderId())
@@ -291,7 +294,9 @@ final class VenueRequests {
                         sendRequest(Kind.CANCEL, "", order, order.terms()), amend.id()));
     }
 
-    /** Closes and returns the amend that the final cancel {@code cancelId} withdrew, unless the venue has answered it. */
+    /**
+     * Closes and returns the amend that the final cancel {@code cancelId} withdrew, unless the venue has answered it.
+     */
     Optional<FixRequest> takeWithdrawnAmend(long cancelId) {
         Optional<FixRequest> amend = Optional.ofNullable(withdrawnAmendIdsByCancelId.remove(cancelId))
                 .flatMap(orders::findOpenRequest);
@@ -300,8 +305,9 @@ final class VenueRequests {
     }
 
     /**
-     * Returns a task that cancels the orders whose terms were lost with their site, and settles the pending amends that were. It
-     * repeats the pending cancels of {@code shard}, because the client library repeats only those that this session sent.
+     * Returns a task that cancels the orders whose terms were lost with their site, and settles the pending amends that
+     * were. It repeats the pending cancels of {@code shard}, because the client library repeats only those that this
+     * session sent.
      */
     PagedTask cancelLostOrders(int shard, Predicate<EventId> isLost) {
         return orders.scanOpenOrders(order -> {

@@ -12,7 +12,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** The part of a {@link Session} that order entry uses. A test implements it to control the time and the order of answers. */
+/**
+ * The part of a {@link Session} that order entry uses. A test implements it to control the time and the order of
+ * answers.
+ */
 public interface VenueSession {
     LogonDetails getLogon();
 

@@ -25,7 +25,9 @@ public final class ReportCursor {
     /** A gateway whose clock is more than 120 s off refuses every logon, for its SendingTime. */
     static final long CLOCK_MARGIN_MILLIS = 121_000;
 
-    /** Where a report stream starts. The shards in {@code replayedShardMask} start at the beginning of their history. */
+    /**
+     * Where a report stream starts. The shards in {@code replayedShardMask} start at the beginning of their history.
+     */
     public record ResumePoint(ResumeToken token, long replayedShardMask) {}
 
     private final SessionProperties properties;
@@ -35,8 +37,8 @@ public final class ReportCursor {
     }
 
     /**
-     * Returns where to resume. A token is saved only now and then: {@link #recordReport} drops what it repeats, and the venue
-     * must be told of the later reports, or it would not announce their loss.
+     * Returns where to resume. A token is saved only now and then: {@link #recordReport} drops what it repeats, and the
+     * venue must be told of the later reports, or it would not announce their loss.
      */
     public ResumePoint readResumePoint() {
         List<EventId> seenEvents = listEvents(SEEN_PREFIX, position -> position);
@@ -63,8 +65,9 @@ public final class ReportCursor {
     }
 
     /**
-     * Returns whether {@code report} is old history. That arrives only if a release up to 0.5.0 has stored a token without a
-     * shard's start position. This clock is unchecked, so the margin admits some earlier fills rather than dropping a later one.
+     * Returns whether {@code report} is old history. That arrives only if a release up to 0.5.0 has stored a token
+     * without a shard's start position. This clock is unchecked, so the margin admits some earlier fills rather than
+     * dropping a later one.
      */
     public boolean precedesFirstLogon(Report report) {
         return Protocol.hasShard(

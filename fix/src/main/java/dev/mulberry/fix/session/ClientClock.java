@@ -7,7 +7,10 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import quickfix.field.TestReqID;
 
-/** Measures how long ago a client sent a message, whatever the offset of its clock. The fastest message of the connection gives that offset. */
+/**
+ * Measures how long ago a client sent a message, whatever the offset of its clock. The fastest message of the
+ * connection gives that offset.
+ */
 final class ClientClock {
     private static final Duration MAX_UNVERIFIED_DELAY = Duration.ofSeconds(10);
     private static final long PROBE_TIMEOUT_MILLIS = 10_000;
@@ -35,7 +38,10 @@ final class ClientClock {
         return Duration.ofMillis(now.toEpochMilli() - getSendingMillis(message) - offsetMillis);
     }
 
-    /** Returns the id of a TestRequest to send. A step of either clock looks like a delay, but no answer precedes its request. */
+    /**
+     * Returns the id of a TestRequest to send. A step of either clock looks like a delay, but no answer precedes its
+     * request.
+     */
     OptionalLong beginProbeIfDelayed(InboundMessage message, Instant now) {
         // A TestRequest that the client has discarded during a gap of its own is never resent.
         boolean awaitsAnswer =

@@ -7,7 +7,8 @@ import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 
 /**
- * The time of day at which sequence numbers may start again at 1 without ResetSeqNumFlag, as engines with a daily schedule do.
+ * The time of day at which sequence numbers may start again at 1 without ResetSeqNumFlag, as engines with a daily
+ * schedule do.
  *
  * @param enforced whether every session resets then. Otherwise only one whose next Logon has MsgSeqNum 1 does
  */

@@ -97,8 +97,8 @@ final class InboundGap {
     }
 
     /**
-     * Removes and returns the first message and its MsgSeqNum, unless that exceeds {@code expectedSequence}. It is lower
-     * if a SequenceReset has skipped the message.
+     * Removes and returns the first message and its MsgSeqNum, unless that exceeds {@code expectedSequence}. It is
+     * lower if a SequenceReset has skipped the message.
      */
     Map.@Nullable Entry<Integer, QueuedMessage> takeMessage(int expectedSequence) {
         if (messagesBySequence.isEmpty() || messagesBySequence.firstKey() > expectedSequence) {
@@ -110,8 +110,8 @@ final class InboundGap {
     }
 
     /**
-     * Returns the queued cancels in sequence, with the replaces that their OrigClOrdID can name. Each becomes {@link
-     * #PROCESSED}, so the gap stays open.
+     * Returns the queued cancels in sequence, with the replaces that their OrigClOrdID can name. Each becomes
+     * {@link #PROCESSED}, so the gap stays open.
      */
     List<QueuedMessage> takeCancels() {
         List<QueuedMessage> cancels = new ArrayList<>();

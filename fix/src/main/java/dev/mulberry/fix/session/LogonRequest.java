@@ -20,8 +20,8 @@ import quickfix.field.Text;
 import quickfix.field.Username;
 
 /**
- * The first message of a connection. Every reason to refuse it is found here without a change of state, so a refused Logon
- * leaves its session untouched, and {@link SessionLayer#acceptLogon} cannot fail.
+ * The first message of a connection. Every reason to refuse it is found here without a change of state, so a refused
+ * Logon leaves its session untouched, and {@link SessionLayer#acceptLogon} cannot fail.
  */
 public final class LogonRequest {
     private static final int MAX_HEARTBEAT_SECONDS = 99_999;
@@ -95,8 +95,8 @@ public final class LogonRequest {
     }
 
     /**
-     * Returns why the session in {@code messages} cannot continue at this Logon's MsgSeqNum, or null. An error that was found
-     * once stands, even if another connection has reset the session since.
+     * Returns why the session in {@code messages} cannot continue at this Logon's MsgSeqNum, or null. An error that was
+     * found once stands, even if another connection has reset the session since.
      */
     public @Nullable String findSequenceError(MessageStore messages) {
         int expectedSequence = messages.getNextInboundSequence();

@@ -6,7 +6,9 @@ import java.util.Set;
 import java.util.function.Consumer;
 import quickfix.field.MsgType;
 
-/** Visits the stored messages of a range, and then runs an action. A reset of the session ends it without that action. */
+/**
+ * Visits the stored messages of a range, and then runs an action. A reset of the session ends it without that action.
+ */
 final class MessageScan implements PagedTask {
     /** Releases up to 0.4.0 stored these too. */
     private static final Set<String> SKIPPED_TYPES = Set.of(

@@ -11,8 +11,8 @@ import java.time.Instant;
 import java.util.List;
 
 /**
- * One FIX session's sequence numbers and sent messages. A message's key is the number of earlier sequence resets, followed
- * by 32 bits of MsgSeqNum, so keys only rise and the messages from before a reset can be deleted at any pace.
+ * One FIX session's sequence numbers and sent messages. A message's key is the number of earlier sequence resets,
+ * followed by 32 bits of MsgSeqNum, so keys only rise and the messages from before a reset can be deleted at any pace.
  */
 public final class MessageStore {
     private static final String NEXT_SENDER = "next_sender_sequence";

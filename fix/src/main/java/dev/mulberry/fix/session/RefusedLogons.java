@@ -3,8 +3,9 @@ package dev.mulberry.fix.session;
 import dev.mulberry.fix.store.SessionProperties;
 
 /**
- * Counts the refusals that a session's client may have taken for messages of the session. Some engines, such as QuickFIX C++,
- * count every Logout as the next message whatever its MsgSeqNum, and so skip one number for each refused Logon.
+ * Counts the refusals that a session's client may have taken for messages of the session. Some engines, such as
+ * QuickFIX C++, count every Logout as the next message whatever its MsgSeqNum, and so skip one number for each refused
+ * Logon.
  */
 public final class RefusedLogons {
     private static final String COUNT = "refused_logon_count";
@@ -21,7 +22,10 @@ public final class RefusedLogons {
         properties.writeNumber(LAST_SEQUENCE, logon.getSequence());
     }
 
-    /** Returns the most numbers that a client has skipped. Each refusal has used a number of its gap, so those of others do not count. */
+    /**
+     * Returns the most numbers that a client has skipped. Each refusal has used a number of its gap, so those of others
+     * do not count.
+     */
     int countSkippedSequences(int inboundGapLength) {
         return (int) Math.min(inboundGapLength, properties.readNumber(COUNT, 0));
     }

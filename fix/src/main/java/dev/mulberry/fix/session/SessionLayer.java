@@ -28,8 +28,8 @@ import quickfix.field.ResetSeqNumFlag;
 import quickfix.field.TestReqID;
 
 /**
- * The FIX 4.4 session protocol for one authenticated connection: sequence numbers, rejects, heartbeats, resends and logout.
- * It uses no thread and no socket, and every call does bounded work.
+ * The FIX 4.4 session protocol for one authenticated connection: sequence numbers, rejects, heartbeats, resends and
+ * logout. It uses no thread and no socket, and every call does bounded work.
  */
 public final class SessionLayer {
     /** The connection around the session. */
@@ -88,7 +88,9 @@ public final class SessionLayer {
     /** The MsgSeqNum of the gateway's Logon. */
     private int logonSequence;
 
-    /** How many messages the client may have skipped, until its first message shows where. See {@link RefusedLogons}. */
+    /**
+     * How many messages the client may have skipped, until its first message shows where. See {@link RefusedLogons}.
+     */
     private int skippedMessageCount;
 
     public SessionLayer(
@@ -141,7 +143,10 @@ public final class SessionLayer {
         queuedCancels.forEach(this::dispatchQueuedCancel);
     }
 
-    /** Consumes one message. The returned task consumes the queued ones that are in sequence after it, and must run next. */
+    /**
+     * Consumes one message. The returned task consumes the queued ones that are in sequence after it, and must run
+     * next.
+     */
     public PagedTask receiveMessage(InboundMessage message) {
         secondsSinceReceived = 0;
         testRequestSent = false;
@@ -208,8 +213,8 @@ public final class SessionLayer {
     }
 
     /**
-     * Runs the cancels behind a gap that this connection can no longer close, and returns whether there were any.
-     * Later messages are ignored. The cancels' MsgSeqNums stay unused, so the next Logon requests them again.
+     * Runs the cancels behind a gap that this connection can no longer close, and returns whether there were any. Later
+     * messages are ignored. The cancels' MsgSeqNums stay unused, so the next Logon requests them again.
      */
     public boolean endInput() {
         inputEnded = true;
@@ -226,7 +231,9 @@ public final class SessionLayer {
         }
     }
 
-    /** Ends the session at once. No Logout overtakes a resend, because an engine that counts it would skip a message. */
+    /**
+     * Ends the session at once. No Logout overtakes a resend, because an engine that counts it would skip a message.
+     */
     public void logOut(String reason) {
         boolean ranCancels = endInput();
         output.sendLogout(reason);
@@ -237,7 +244,10 @@ public final class SessionLayer {
         }
     }
 
-    /** The skipped numbers may be those of messages that were lost with the previous connection. No resend can deliver them. */
+    /**
+     * The skipped numbers may be those of messages that were lost with the previous connection. No resend can deliver
+     * them.
+     */
     private PagedTask copySkippedMessages(InboundMessage firstMessage) {
         if (skippedMessageCount == 0) {
             return PagedTask.of(messages.getRefusedLogons()::clear);

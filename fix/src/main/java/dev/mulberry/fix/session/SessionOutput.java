@@ -87,7 +87,10 @@ final class SessionOutput {
         }
     }
 
-    /** Keeps reports off the numbers below {@code nextSequence}. Heartbeats do that without a gap for a client that skipped none. */
+    /**
+     * Keeps reports off the numbers below {@code nextSequence}. Heartbeats do that without a gap for a client that
+     * skipped none.
+     */
     void padOutboundSequence(int nextSequence) {
         int count = nextSequence - messages.getNextOutboundSequence();
         if (count > MAX_PADDING_HEARTBEAT_COUNT) {

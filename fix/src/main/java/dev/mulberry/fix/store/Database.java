@@ -23,8 +23,8 @@ import org.sqlite.SQLiteErrorCode;
 /** One connection to the gateway's SQLite file. Not thread-safe. */
 public final class Database implements AutoCloseable {
     /**
-     * Version 1 has no redo log, and the orders of version 2 no in-doubt quantity. Version 3 has no quotes, and one message in
-     * each row. Version 4 stores no answer with a request, and no end time with an order, and has no
+     * Version 1 has no redo log, and the orders of version 2 no in-doubt quantity. Version 3 has no quotes, and one
+     * message in each row. Version 4 stores no answer with a request, and no end time with an order, and has no
      * {@link MirrorTables}.
      */
     private static final int FORMAT_VERSION = 5;
@@ -75,7 +75,10 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    /** Creates or upgrades {@code file}. A transaction is always open, and {@link #commit} makes it durable, the upgrade included. */
+    /**
+     * Creates or upgrades {@code file}. A transaction is always open, and {@link #commit} makes it durable, the upgrade
+     * included.
+     */
     static Database openForWriting(Path file) throws IOException {
         Database database = new Database(file, /* readOnly= */ false);
         try {

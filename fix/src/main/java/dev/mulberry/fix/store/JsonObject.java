@@ -3,8 +3,8 @@ package dev.mulberry.fix.store;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the JSON of the records that every order stores. Jackson's reflection took half of the redo log's thread, for which
- * each order waits twice. Nulls and zeros are left out, and Jackson reads them back as such.
+ * Writes the JSON of the records that every order stores. Jackson's reflection took half of the redo log's thread, for
+ * which each order waits twice. Nulls and zeros are left out, and Jackson reads them back as such.
  */
 public final class JsonObject {
     /** A record that is stored as JSON. */

@@ -9,8 +9,9 @@ import java.util.Map;
 import java.util.StringJoiner;
 
 /**
- * Joins and compresses the messages that a session sent during one database batch, which saves the database thread most of
- * its inserts and bytes. A row of the table {@code messages} holds one or more messages, under the key of its last one.
+ * Joins and compresses the messages that a session sent during one database batch, which saves the database thread most
+ * of its inserts and bytes. A row of the table {@code messages} holds one or more messages, under the key of its last
+ * one.
  */
 public final class MessageBlocks {
     /** Outside ISO 8859-1, so no message contains it. */

@@ -8,8 +8,9 @@ import java.util.regex.Pattern;
 import org.sqlite.SQLiteErrorCode;
 
 /**
- * SQLite has no checksums, and a checksum in each row would not show that a damaged key or index hides the row. So every table
- * and index has a mirror in other pages of the file. Each statement runs on both, and their results must be equal.
+ * SQLite has no checksums, and a checksum in each row would not show that a damaged key or index hides the row. So
+ * every table and index has a mirror in other pages of the file. Each statement runs on both, and their results must be
+ * equal.
  */
 final class MirrorTables {
     private static final String PREFIX = "mirror_";

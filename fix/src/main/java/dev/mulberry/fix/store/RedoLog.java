@@ -17,11 +17,11 @@ import org.agrona.ExpandableArrayBuffer;
 /**
  * The transactions that the database may not hold yet, in a {@link WriteAheadLog}. One thread appends and syncs.
  *
- * <p>A record is a transaction's number and one write: the statement's index and the parameters, each after a type byte. A
- * record with only the number ends the transaction, and one that lacks it is discarded.
+ * <p>A record is a transaction's number and one write: the statement's index and the parameters, each after a type
+ * byte. A record with only the number ends the transaction, and one that lacks it is discarded.
  *
- * <p>The log always keeps a record of the database's last transaction. SQLite silently drops its own log from a damaged frame
- * on, so only that overlap shows that no transaction is missing between the two.
+ * <p>The log always keeps a record of the database's last transaction. SQLite silently drops its own log from a damaged
+ * frame on, so only that overlap shows that no transaction is missing between the two.
  */
 final class RedoLog implements AutoCloseable {
     private static final long SIZE_BYTES = 64L << 20;
@@ -87,7 +87,10 @@ final class RedoLog implements AutoCloseable {
         return firstLoggedNumber > Math.max(appliedNumber, FIRST_NUMBER);
     }
 
-    /** Returns false for a log of 0.5.0 or earlier, which need not overlap the database. Only a later {@link #sync} repeats an end record. */
+    /**
+     * Returns false for a log of 0.5.0 or earlier, which need not overlap the database. Only a later {@link #sync}
+     * repeats an end record.
+     */
     boolean keepsOverlap() {
         return hasRepeatedEnd;
     }
@@ -102,7 +105,10 @@ final class RedoLog implements AutoCloseable {
         return appender.append(GROUP, record, 0, Long.BYTES);
     }
 
-    /** Damage to the log's last batch looks like a torn write, so a second batch that only repeats the last number follows. */
+    /**
+     * Damage to the log's last batch looks like a torn write, so a second batch that only repeats the last number
+     * follows.
+     */
     void sync() throws IOException {
         if (syncBatches()) {
             appendTransaction(lastLoggedNumber, List.of());

@@ -12,7 +12,9 @@ public final class SessionProperties {
     /** Each is a {@code String} or a {@code Long}. */
     private final Map<String, Object> valuesByName = new HashMap<>();
 
-    /** At most one instance may write for {@code session} while the gateway runs, because it holds the latest changes. */
+    /**
+     * At most one instance may write for {@code session} while the gateway runs, because it holds the latest changes.
+     */
     public SessionProperties(Store store, String session) {
         this.store = store;
         this.session = session;

@@ -66,8 +66,8 @@ public final class Store implements AutoCloseable {
     }
 
     /**
-     * Returns whether work that writes must wait for the database. This bounds the rows in memory without blocking the loop.
-     * Work that is {@code backlogged} stops first, which leaves room for the other sessions.
+     * Returns whether work that writes must wait for the database. This bounds the rows in memory without blocking the
+     * loop. Work that is {@code backlogged} stops first, which leaves room for the other sessions.
      */
     public boolean mustWait(boolean backlogged) {
         return writer.getUnappliedBytes() > (backlogged ? 1 : INTERACTIVE_LAG_FACTOR) * LAGGING_BYTES;

@@ -21,24 +21,28 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Makes transactions durable, off the event loop. One thread appends them to the {@link RedoLog}, with one disk write for all
- * that are waiting. Another applies them to the database a few times a second, each row once however often it changed.
+ * Makes transactions durable, off the event loop. One thread appends them to the {@link RedoLog}, with one disk write
+ * for all that are waiting. Another applies them to the database a few times a second, each row once however often it
+ * changed.
  */
 final class StoreWriter implements AutoCloseable {
     private static final long APPLY_INTERVAL_MILLIS = 200;
     private static final int MAX_CLEANUPS_PER_BATCH = 64;
 
     /**
-     * Divides a batch into commits and checkpoints of about 700 KiB, so that the redo log's syncs wait behind smaller writes.
-     * It is off because it costs the database thread a fifth more time, and showed no gain on a shared disk. Turn it on if
-     * the latency has a peak every 200 ms. See journal/decisions/fix-gateway.md.
+     * Divides a batch into commits and checkpoints of about 700 KiB, so that the redo log's syncs wait behind smaller
+     * writes. It is off because it costs the database thread a fifth more time, and showed no gain on a shared disk.
+     * Turn it on if the latency has a peak every 200 ms. See journal/decisions/fix-gateway.md.
      */
     private static final boolean PACED_COMMITS = Boolean.getBoolean("mulberry.fix.pacedCommits");
 
     private static final int WRITES_PER_COMMIT = 4_000;
     private static final int PACED_CHECKPOINT_PAGE_COUNT = 125;
 
-    /** A batch that has taken this long makes no more partial commits, so that they cannot make the database fall behind. */
+    /**
+     * A batch that has taken this long makes no more partial commits, so that they cannot make the database fall
+     * behind.
+     */
     private static final long MAX_PACED_NANOS = TimeUnit.MILLISECONDS.toNanos(APPLY_INTERVAL_MILLIS * 2 / 3);
 
     /** The event loop blocks while the database is this far behind. */
@@ -53,7 +57,9 @@ final class StoreWriter implements AutoCloseable {
     private static final String APPLIED_NUMBER = "applied_transaction";
     private static final String DAMAGE = "redo_log_damage";
 
-    /** Writes that become durable together. {@code durableAction} then runs on the log's thread, in transaction order. */
+    /**
+     * Writes that become durable together. {@code durableAction} then runs on the log's thread, in transaction order.
+     */
     record Transaction(long number, List<Write> writes, Runnable durableAction) {
         int countPermits() {
             return Math.min(writes.size(), MAX_UNAPPLIED_WRITE_COUNT);

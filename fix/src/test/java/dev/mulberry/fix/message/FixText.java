@@ -10,7 +10,9 @@ import java.util.stream.Stream;
 import quickfix.DataDictionary;
 import quickfix.Message;
 
-/** Writes and reads messages as text in which {@code |} stands for the delimiter. It shares no code with the gateway. */
+/**
+ * Writes and reads messages as text in which {@code |} stands for the delimiter. It shares no code with the gateway.
+ */
 public final class FixText {
     private static final DateTimeFormatter TIME_FORMAT =
             DateTimeFormatter.ofPattern("yyyyMMdd-HH:mm:ss.SSS", Locale.ROOT).withZone(ZoneOffset.UTC);
@@ -32,7 +34,9 @@ public final class FixText {
         return wireText + "10=%03d\u0001".formatted(wireText.chars().sum() % 256);
     }
 
-    /** Checks the framing of {@code wireText} and validates it against the stock dictionary. Returns it with {@code |}. */
+    /**
+     * Checks the framing of {@code wireText} and validates it against the stock dictionary. Returns it with {@code |}.
+     */
     public static String validateMessage(String wireText) {
         String text = wireText.replace('\u0001', '|');
         assertThat(frameBody(text.substring(text.indexOf("35="), text.lastIndexOf("|10=") + 1)))

@@ -160,7 +160,9 @@ class OrderStoreTest {
         }
     }
 
-    /** Mostly rising ClOrdIDs take the path that needs no query. Characters above 127 must sort as they do in SQLite. */
+    /**
+     * Mostly rising ClOrdIDs take the path that needs no query. Characters above 127 must sort as they do in SQLite.
+     */
     @Test
     void recognizesEveryRepeatedClOrdIdAcrossCrashes() throws IOException {
         Set<String> usedIds = new HashSet<>();

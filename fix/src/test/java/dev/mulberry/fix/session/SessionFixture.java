@@ -148,7 +148,9 @@ final class SessionFixture implements SessionLayer.Listener {
         assertThat(connected).isFalse();
     }
 
-    /** Asserts that the session continues at {@code nextInboundSequence}, and which orders have reached the application. */
+    /**
+     * Asserts that the session continues at {@code nextInboundSequence}, and which orders have reached the application.
+     */
     void expectState(int nextInboundSequence, String... clOrdIds) {
         expectMessages();
         assertThat(connected).isTrue();

@@ -24,8 +24,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The acceptor's session-level test cases of FIX 4.4, volume 2, named by their numbers there. Those that need a socket or the
- * application are in {@code FixConnectionTest} (2S), {@code FixGatewayTest} (1S b, 1S c, 2r, 14m, 16, 19) and
+ * The acceptor's session-level test cases of FIX 4.4, volume 2, named by their numbers there. Those that need a socket
+ * or the application are in {@code FixConnectionTest} (2S), {@code FixGatewayTest} (1S b, 1S c, 2r, 14m, 16, 19) and
  * {@code UnavailableVenueTest} (14l). Each test starts logged on, with both sides at MsgSeqNum 2.
  */
 class SessionLayerTest {

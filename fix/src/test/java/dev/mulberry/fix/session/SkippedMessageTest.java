@@ -8,7 +8,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An engine that stores no messages answers a ResendRequest with one gap fill, which also covers those that arrived. */
+/**
+ * An engine that stores no messages answers a ResendRequest with one gap fill, which also covers those that arrived.
+ */
 class SkippedMessageTest extends SessionTestBase {
     private static final String GAP_FILL = "43=Y|123=Y|";
     private static final String RESEND_REQUEST = "35=2|7=2";

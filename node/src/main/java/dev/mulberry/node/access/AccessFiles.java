@@ -7,7 +7,10 @@ import java.io.IOException;
 import java.util.List;
 import java.util.regex.Pattern;
 
-/** One directory of numbered files of lines. Each write appends to the last, and the oldest is deleted. Every method blocks. */
+/**
+ * One directory of numbered files of lines. Each write appends to the last, and the oldest is deleted. Every method
+ * blocks.
+ */
 final class AccessFiles {
     static final int MAX_FILE_COUNT = 16;
 
@@ -50,7 +53,9 @@ final class AccessFiles {
         }
     }
 
-    /** Returns false if the file is full. A crash or a full disk can leave a partial line, which a line feed then ends. */
+    /**
+     * Returns false if the file is full. A crash or a full disk can leave a partial line, which a line feed then ends.
+     */
     private boolean tryAppend(String path, byte[] lines) throws IOException {
         try (StorageFile file = fileSystem.open(path, OpenMode.PACED)) {
             long position = file.getSizeBytes();

@@ -19,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes the gateway loops' records of logons and refusals, and has the control loop's background thread write them. A disk that fails
- * costs records, and never stops the node. See journal/decisions/order-record.md.
+ * Takes the gateway loops' records of logons and refusals, and has the control loop's background thread write them. A
+ * disk that fails costs records, and never stops the node. See journal/decisions/order-record.md.
  */
 public final class AccessLog implements PeriodicService {
     static final ObjectMapper JSON = new ObjectMapper();

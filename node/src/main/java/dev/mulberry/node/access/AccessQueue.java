@@ -11,9 +11,14 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 
-/** The records of one kind that wait for the disk. Any loop may add one, and none waits: what exceeds a limit is only counted. */
+/**
+ * The records of one kind that wait for the disk. Any loop may add one, and none waits: what exceeds a limit is only
+ * counted.
+ */
 public final class AccessQueue {
-    /** Each limit admits this much of its rate at once, such as every logon of the open, or one refused list of orders. */
+    /**
+     * Each limit admits this much of its rate at once, such as every logon of the open, or one refused list of orders.
+     */
     public static final Duration BURST = Duration.ofSeconds(60);
 
     /** The rate of one account on one gateway loop. */
@@ -65,7 +70,10 @@ public final class AccessQueue {
         return !records.isEmpty() || droppedCount.sum() > notedDroppedCount;
     }
 
-    /** Removes the queued records, and passes them to {@code writer} with a note of those dropped. One thread may call it at a time. */
+    /**
+     * Removes the queued records, and passes them to {@code writer} with a note of those dropped. One thread may call
+     * it at a time.
+     */
     void drainRecords(long timestamp, RecordWriter writer) {
         List<AccessRecord> batch = new ArrayList<>();
         for (AccessRecord record = records.poll(); record != null; record = records.poll()) {

@@ -95,7 +95,10 @@ public final class AccessSearch {
                 });
     }
 
-    /** Parses only the lines that contain a selected value, because parsing takes fifty times as long as finding a string. */
+    /**
+     * Parses only the lines that contain a selected value, because parsing takes fifty times as long as finding a
+     * string.
+     */
     private void searchFile(LogFile file) throws IOException {
         String content;
         try {

@@ -26,8 +26,8 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
 /**
- * The files of a backup: numbered increments, each of which counts once its manifest is in place and never changes afterwards.
- * docs/internals/formats.md has the layout. The caller keeps other writers out.
+ * The files of a backup: numbered increments, each of which counts once its manifest is in place and never changes
+ * afterwards. docs/internals/formats.md has the layout. The caller keeps other writers out.
  */
 public final class BackupDirectory {
     private static final String MANIFEST_DIRECTORY = "manifests";
@@ -59,7 +59,9 @@ public final class BackupDirectory {
         }
     }
 
-    /** Returns whether the increment after the last manifest was begun. Its command failed, or its manifest was lost. */
+    /**
+     * Returns whether the increment after the last manifest was begun. Its command failed, or its manifest was lost.
+     */
     public boolean hasIncompleteIncrement() {
         return fileSystem.exists(formatChangesPath(getNextNumber()));
     }

@@ -30,7 +30,9 @@ public final class BackupWriter {
         String exportChanges(String firstIndex);
     }
 
-    /** A shard's frontier and digest, and the last index to copy of each origin log, which is not before that frontier. */
+    /**
+     * A shard's frontier and digest, and the last index to copy of each origin log, which is not before that frontier.
+     */
     public record Cut(long throughTimestamp, long digest, List<Long> lastIndexes) {
         /** {@code positions} gives each origin's {@link LogPosition}. */
         public static Cut ofPositions(long throughTimestamp, long digest, IntToLongFunction positions) {
@@ -121,8 +123,8 @@ public final class BackupWriter {
     }
 
     /**
-     * A cut at a timestamp can divide the fills of one order, which would leave a fill-or-kill order partly filled. The sites
-     * commit and import a match as a whole, so its other fills are as stable, and have no further causes.
+     * A cut at a timestamp can divide the fills of one order, which would leave a fill-or-kill order partly filled. The
+     * sites commit and import a match as a whole, so its other fills are as stable, and have no further causes.
      */
     private void copyRestOfMatch(int shard, int origin, LogPartWriter writer) throws IOException {
         List<Event> quotaMoves = new ArrayList<>();

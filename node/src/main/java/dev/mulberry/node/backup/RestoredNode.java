@@ -20,7 +20,9 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 
-/** Fills one node's empty data directory from a backup that ends with a restore. The nodes of a site get equal states. */
+/**
+ * Fills one node's empty data directory from a backup that ends with a restore. The nodes of a site get equal states.
+ */
 public final class RestoredNode {
     private final BackupDirectory directory;
     private final Manifest.Restore restore;
@@ -43,7 +45,10 @@ public final class RestoredNode {
         this.settings = settings;
     }
 
-    /** Writes the log last. A node that starts after a failure before that counts its disk as lost, and votes in no group. */
+    /**
+     * Writes the log last. A node that starts after a failure before that counts its disk as lost, and votes in no
+     * group.
+     */
     public void bootstrapNode(FileSystem fileSystem, ContinuityRecord continuity, ShardExecutor executor)
             throws IOException {
         SplittableRandom siteRandom = new SplittableRandom(restore.seed() + site);

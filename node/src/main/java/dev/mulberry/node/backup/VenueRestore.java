@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
- * Appends a restore to a backup, once for the whole venue, so that every node is built from the same events. The lost sites may
- * have sold any quantity after the backup, so all of it goes into doubt.
+ * Appends a restore to a backup, once for the whole venue, so that every node is built from the same events. The lost
+ * sites may have sold any quantity after the backup, so all of it goes into doubt.
  */
 public final class VenueRestore {
     private VenueRestore() {}

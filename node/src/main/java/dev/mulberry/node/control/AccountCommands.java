@@ -60,8 +60,8 @@ final class AccountCommands {
     }
 
     /**
-     * Rows are name, role, secret, the two limits, "new" if the secret must take effect, the suspension timeout and the firm. A
-     * reloaded file must not revive a rotated secret, so it is kept.
+     * Rows are name, role, secret, the two limits, "new" if the secret must take effect, the suspension timeout and the
+     * firm. A reloaded file must not revive a rotated secret, so it is kept.
      */
     private static String loadAccounts(List<Arguments> rows, ChangeSet changes, NodeContext node) {
         ReferenceData data = changes.getData();

@@ -4,7 +4,9 @@ import dev.mulberry.node.runtime.NodeId;
 import java.util.List;
 import java.util.function.Function;
 
-/** One row of an operator command's arguments. A missing argument is empty; a bad one throws {@link CommandException}. */
+/**
+ * One row of an operator command's arguments. A missing argument is empty; a bad one throws {@link CommandException}.
+ */
 public record Arguments(List<String> values) {
     public String getText(int index) {
         return index < values.size() ? values.get(index) : "";

@@ -6,7 +6,8 @@ import java.nio.ByteOrder;
 /**
  * Who made a change, and when. It is part of the change's own bytes, so no failure can keep one without the other.
  *
- * @param sequence the change's position in its author's log, which exceeds that of every change that the author had seen
+ * @param sequence the change's position in its author's log, which exceeds that of every change that the author had
+ *     seen
  * @param operatorId the operator's account, or negative if an older node relayed the command
  * @param site the site that committed the change
  */

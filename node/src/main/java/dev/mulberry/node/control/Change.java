@@ -20,7 +20,10 @@ import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** One immutable, encoded change to reference data: a random id that is unique in the cluster, one SBE message and an {@link Attribution}. */
+/**
+ * One immutable, encoded change to reference data: a random id that is unique in the cluster, one SBE message and an
+ * {@link Attribution}.
+ */
 final class Change {
     static final int MESSAGE_OFFSET = Long.BYTES;
 
@@ -45,7 +48,9 @@ final class Change {
                 : Attribution.decodeTrailer(buffer.byteArray());
     }
 
-    /** Returns false if only a newer release knows the change's kind or a value in it. Kinds are numbered consecutively. */
+    /**
+     * Returns false if only a newer release knows the change's kind or a value in it. Kinds are numbered consecutively.
+     */
     boolean isSupported() {
         ControlMessage message = getMessage();
         return switch (message.getTemplateId()) {

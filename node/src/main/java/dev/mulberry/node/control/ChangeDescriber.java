@@ -194,7 +194,9 @@ final class ChangeDescriber {
         }
     }
 
-    /** One row names up to {@link #FIRMS_PER_ROW} client firms, so that a large file does not take a row for each pair. */
+    /**
+     * One row names up to {@link #FIRMS_PER_ROW} client firms, so that a large file does not take a row for each pair.
+     */
     private void describeCounterparties(Change change) {
         CounterpartyEdit edit = CounterpartyEdit.decodeEdit(change);
         describeClientFirms(change, edit, edit.blocked(), edit.byDealer() ? "block" : "deny");

@@ -27,13 +27,13 @@ import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Spreads changes through the cluster. Each site's control leader announces the head of its log to every node. The nodes
- * of its own site fetch what they lack into their {@link ReferenceState}; the leaders of the other sites fetch it into
- * their control groups. A log includes what its site imported, so any site relays for any other. A node that
- * does not hear its own leader asks the other nodes of its site in turn.
+ * Spreads changes through the cluster. Each site's control leader announces the head of its log to every node. The
+ * nodes of its own site fetch what they lack into their {@link ReferenceState}; the leaders of the other sites fetch it
+ * into their control groups. A log includes what its site imported, so any site relays for any other. A node that does
+ * not hear its own leader asks the other nodes of its site in turn.
  *
- * <p>No cursor is stored. A fetch names a set of changes by its digest and the receiver skips those that it has, so a new
- * leader, or a site that lost its disks, resynchronizes by itself.
+ * <p>No cursor is stored. A fetch names a set of changes by its digest and the receiver skips those that it has, so a
+ * new leader, or a site that lost its disks, resynchronizes by itself.
  */
 final class ChangeExchange {
     private static final long ANNOUNCE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -48,7 +48,9 @@ final class ChangeExchange {
     private static final class Source {
         int leaderId = NodeId.NONE;
 
-        /** The node that sent {@code head}, and serves the changes up to it: the leader, or a peer that relays for it. */
+        /**
+         * The node that sent {@code head}, and serves the changes up to it: the leader, or a peer that relays for it.
+         */
         int supplierId = NodeId.NONE;
 
         Prefix head = Prefix.EMPTY;
@@ -69,7 +71,9 @@ final class ChangeExchange {
         /** The time since which every head has had more changes than this node. */
         long behindSinceNanos;
 
-        /** Until then, the rest of the source's log is awaited, because it may end a restriction that was just imported. */
+        /**
+         * Until then, the rest of the source's log is awaited, because it may end a restriction that was just imported.
+         */
         long importDeadlineNanos;
 
         boolean isImportAwaited(long nowNanos) {
@@ -118,7 +122,9 @@ final class ChangeExchange {
         return synchronizedWithSite && state.isInstallationComplete();
     }
 
-    /** Returns whether the state ends at the leader's latest head, which never divides a command or an imported batch. */
+    /**
+     * Returns whether the state ends at the leader's latest head, which never divides a command or an imported batch.
+     */
     boolean isAtAnnouncedHead() {
         return state.getLog().getHead().equals(sources.get(node.getSite()).head);
     }
@@ -141,8 +147,8 @@ final class ChangeExchange {
     }
 
     /**
-     * Returns whether the join order of this site, if it is a replacement, has been imported. Until then the site offers no
-     * changes: an order to retire its predecessor names every installation that the other sites know.
+     * Returns whether the join order of this site, if it is a replacement, has been imported. Until then the site
+     * offers no changes: an order to retire its predecessor names every installation that the other sites know.
      */
     boolean isSiteAdmitted() {
         return state.getData().getSiteState(node.getSite()).incarnation()
@@ -158,7 +164,10 @@ final class ChangeExchange {
         return streamOtherActiveSites().allMatch(source -> source.reachedSiteTransitionCount == siteTransitionCount);
     }
 
-    /** Returns how many retire and join orders {@code site} held in the part of its log that this leader has imported, or -1. */
+    /**
+     * Returns how many retire and join orders {@code site} held in the part of its log that this leader has imported,
+     * or -1.
+     */
     int getSiteTransitionCount(int site) {
         return sources.get(site).reachedSiteTransitionCount;
     }

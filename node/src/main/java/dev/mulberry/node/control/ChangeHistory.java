@@ -20,7 +20,10 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** A copy of one site's control changes, outside any node: what a backup holds of the instruments, accounts and settings. */
+/**
+ * A copy of one site's control changes, outside any node: what a backup holds of the instruments, accounts and
+ * settings.
+ */
 public final class ChangeHistory {
     /** Returns the encoded changes from an index on. They contain the hashes of the accounts' secrets. */
     public static final String EXPORT_COMMAND = "changes.export";
@@ -84,8 +87,8 @@ public final class ChangeHistory {
     }
 
     /**
-     * Returns whether these changes can replace {@code earlier}: they include all of it, or they retire a further site, with
-     * which the others may have been lost.
+     * Returns whether these changes can replace {@code earlier}: they include all of it, or they retire a further site,
+     * with which the others may have been lost.
      */
     public boolean supersedes(ChangeHistory earlier, int siteCount) throws CorruptDataException {
         ReferenceState state = applyChanges(siteCount, new SplittableRandom(changes.size()));
@@ -106,7 +109,10 @@ public final class ChangeHistory {
                         .orElseThrow();
     }
 
-    /** Appends the changes of a restore: every site is retired and replaced, and a close halts the venue and ends its postings. */
+    /**
+     * Appends the changes of a restore: every site is retired and replaced, and a close halts the venue and ends its
+     * postings.
+     */
     public ChangeHistory withRestore(int siteCount, int incarnation, long wallNanos, RandomGenerator random)
             throws CorruptDataException {
         ReferenceState state = applyChanges(siteCount, random);

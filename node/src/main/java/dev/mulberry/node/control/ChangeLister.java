@@ -12,8 +12,9 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Serves {@code changes.list}. A row names the value that it replaces, so rows come from a replay of the log. The replay of a
- * page stays as a cursor, from which the next page continues. A request without one starts from the first change.
+ * Serves {@code changes.list}. A row names the value that it replaces, so rows come from a replay of the log. The
+ * replay of a page stays as a cursor, from which the next page continues. A request without one starts from the first
+ * change.
  */
 final class ChangeLister {
     /** At the longest names and values, this keeps a page within the limit of a command's result. */
@@ -50,7 +51,10 @@ final class ChangeLister {
         return page;
     }
 
-    /** Returns a page of the matching rows, from the one with {@code firstIndex}. {@code changes} may only grow between calls. */
+    /**
+     * Returns a page of the matching rows, from the one with {@code firstIndex}. {@code changes} may only grow between
+     * calls.
+     */
     List<ChangeRow> readRows(List<Change> changes, ReferenceData names, Filter filter, long firstIndex) {
         Cursor cursor = cursors.remove(new Position(filter, firstIndex));
         cursor = cursor == null ? new Cursor(names) : cursor;

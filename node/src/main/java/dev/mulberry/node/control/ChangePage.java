@@ -21,7 +21,10 @@ public record ChangePage(List<ChangeRow> rows) {
         }
     }
 
-    /** Returns every matching row in {@link ChangeRow#VENUE_ORDER}. {@code command} maps the command's arguments to its JSON result. */
+    /**
+     * Returns every matching row in {@link ChangeRow#VENUE_ORDER}. {@code command} maps the command's arguments to its
+     * JSON result.
+     */
     public static List<ChangeRow> readAllRows(Filter filter, Function<List<String>, String> command) {
         List<ChangeRow> rows = new ArrayList<>();
         ChangePage page;

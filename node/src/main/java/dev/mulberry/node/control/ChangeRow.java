@@ -17,7 +17,9 @@ public record ChangeRow(
         String action,
         String subject,
         String detail) {
-    /** With a stable sort, the same order at every site, in which each change follows those that its author had seen. */
+    /**
+     * With a stable sort, the same order at every site, in which each change follows those that its author had seen.
+     */
     public static final Comparator<ChangeRow> VENUE_ORDER = Comparator.comparingInt(ChangeRow::sequence)
             .thenComparingLong(ChangeRow::wallNanos)
             .thenComparingLong(ChangeRow::changeId);

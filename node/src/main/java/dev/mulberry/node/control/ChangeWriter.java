@@ -11,8 +11,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Commits operators' edits on a site's control leader. An edit is evaluated only while nothing is unapplied, so it always
- * sees the result of the one before it.
+ * Commits operators' edits on a site's control leader. An edit is evaluated only while nothing is unapplied, so it
+ * always sees the result of the one before it.
  */
 final class ChangeWriter {
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -52,7 +52,8 @@ final class ChangeWriter {
     }
 
     /**
-     * Returns a future for the id of a change that follows all of {@code edit}'s. It is cancelled if this node stops leading.
+     * Returns a future for the id of a change that follows all of {@code edit}'s. It is cancelled if this node stops
+     * leading.
      *
      * @param writerOnly whether only the venue's writer site may make this edit
      */

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * The result of the {@code status} command: the cluster as one node sees it.
  *
  * @param venueHalted whether orders are refused, for any reason
- * @param phase {@code open}, {@code pre-open}, {@code closed} by the schedule or {@code halted}; null from release 0.6.0
+ * @param phase {@code open}, {@code pre-open}, {@code closed} by the schedule or {@code halted}; null from release
+ *     0.6.0
  * @param unreachableNodes the nodes that did not answer {@code reportingNode}
  * @param problems sentences that say what is wrong and what to do; empty for a healthy cluster
  */

@@ -14,8 +14,8 @@ import org.agrona.DirectBuffer;
 import org.agrona.collections.LongHashSet;
 
 /**
- * This node's replica of its site's control group. The replicated state is only the site's {@link ChangeLog}; {@link
- * ReferenceState} interprets it, in the same way on members and on the other nodes.
+ * This node's replica of its site's control group. The replicated state is only the site's {@link ChangeLog};
+ * {@link ReferenceState} interprets it, in the same way on members and on the other nodes.
  */
 final class ControlGroup implements ReplicatedStateMachine {
     private static final int SNAPSHOT_FORMAT_VERSION = 1;
@@ -52,8 +52,8 @@ final class ControlGroup implements ReplicatedStateMachine {
     }
 
     /**
-     * Proposes {@code change} unless the group has it. Returns false if Raft refused it, as during a leadership transfer;
-     * the caller must then propose nothing that depends on it.
+     * Proposes {@code change} unless the group has it. Returns false if Raft refused it, as during a leadership
+     * transfer; the caller must then propose nothing that depends on it.
      */
     boolean proposeChange(Change change) {
         if (log.containsChange(change.getId()) || unappliedChangeIds.contains(change.getId())) {

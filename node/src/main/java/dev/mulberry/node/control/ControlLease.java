@@ -4,9 +4,9 @@ import dev.mulberry.node.runtime.Loop;
 import java.time.Duration;
 
 /**
- * A node's permission to let the shards that it leads trade. Halts reach a shard only through its site's control leader,
- * so the lease lasts {@link #DURATION} from the last announcement whose changes the node has published. {@link
- * LeaseExchange} renews it, and the shard loops read it. See journal/decisions/control-lease.md.
+ * A node's permission to let the shards that it leads trade. Halts reach a shard only through its site's control
+ * leader, so the lease lasts {@link #DURATION} from the last announcement whose changes the node has published.
+ * {@link LeaseExchange} renews it, and the shard loops read it. See journal/decisions/control-lease.md.
  */
 public final class ControlLease {
     /** Far longer than an election, and shorter than the timeout of an operator command. */
@@ -15,8 +15,8 @@ public final class ControlLease {
     private volatile long expiryNanos = Loop.NO_DEADLINE;
 
     /**
-     * The first call grants one lease without an announcement, so that an ordinary restart halts nothing. The node's shards
-     * still log nothing until it has reference data.
+     * The first call grants one lease without an announcement, so that an ordinary restart halts nothing. The node's
+     * shards still log nothing until it has reference data.
      */
     void startOnce(long nowNanos) {
         if (expiryNanos == Loop.NO_DEADLINE) {

@@ -119,12 +119,17 @@ public final class ControlLoop implements Loop {
         services.add(service);
     }
 
-    /** Returns the service that brings halts, disabled accounts and policy into {@code shard}. List it before the others. */
+    /**
+     * Returns the service that brings halts, disabled accounts and policy into {@code shard}. List it before the
+     * others.
+     */
     public ShardService createShardService(Shard shard) {
         return new ShardControlService(shard, lease, version -> publisher.setShardVersion(shard.getShardId(), version));
     }
 
-    /** Returns the data for a command that lists it, or throws {@link CommandException} if the node has not loaded any. */
+    /**
+     * Returns the data for a command that lists it, or throws {@link CommandException} if the node has not loaded any.
+     */
     ReferenceData getLoadedData() {
         ReferenceData data = node.getReferenceData();
         if (!data.isLoaded()) {
@@ -186,10 +191,11 @@ public final class ControlLoop implements Loop {
     }
 
     /**
-     * Commits an edit on this control leader, and waits briefly for every node to apply it. The future is cancelled if this
-     * node does not lead.
+     * Commits an edit on this control leader, and waits briefly for every node to apply it. The future is cancelled if
+     * this node does not lead.
      *
-     * @param edit validates against {@link ChangeSet#getData}, records its changes, and returns a summary for the operator
+     * @param edit validates against {@link ChangeSet#getData}, records its changes, and returns a summary for the
+     *     operator
      */
     public CompletableFuture<ChangeResult> commitEdit(Scope scope, int operatorId, Function<ChangeSet, String> edit) {
         CompletableFuture<String> summary = new CompletableFuture<>();
@@ -216,8 +222,8 @@ public final class ControlLoop implements Loop {
     }
 
     /**
-     * Registers a command that consists of one {@link #commitEdit}. The log records its id, so that a delayed copy of a halt
-     * cannot undo the resume that followed it.
+     * Registers a command that consists of one {@link #commitEdit}. The log records its id, so that a delayed copy of a
+     * halt cannot undo the resume that followed it.
      */
     void registerEdit(String name, Scope scope, BiFunction<List<Arguments>, ChangeSet, String> edit) {
         server.registerCommand(
@@ -243,7 +249,10 @@ public final class ControlLoop implements Loop {
         return callNodes(node.getTopology().getNodeIds(), timeout, command, arguments);
     }
 
-    /** Runs a {@code NODE} command on each of {@code nodeIds}, and returns a future for the results of those that answer. */
+    /**
+     * Runs a {@code NODE} command on each of {@code nodeIds}, and returns a future for the results of those that
+     * answer.
+     */
     public CompletableFuture<SortedMap<Integer, String>> callNodes(
             List<Integer> nodeIds, Duration timeout, String command, String... arguments) {
         SortedMap<Integer, String> results = new TreeMap<>();

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The blocks in force, grouped by the change that added them. An edit removes only those that its author had applied, so a block
- * wins over a concurrent unblock, and any causal order of the same edits gives the same permissions.
+ * The blocks in force, grouped by the change that added them. An edit removes only those that its author had applied,
+ * so a block wins over a concurrent unblock, and any causal order of the same edits gives the same permissions.
  */
 final class CounterpartyBlocks {
     private record Owner(int dealerFirmId, boolean byDealer) {}

@@ -114,8 +114,8 @@ final class CounterpartyCommands {
     }
 
     /**
-     * Returns rows of the dealer firm, the client firm, and whether the operator and the dealer block it. The arguments are the only
-     * dealer firm to list, and the two firms of the previous page's last row; each may be empty.
+     * Returns rows of the dealer firm, the client firm, and whether the operator and the dealer block it. The arguments
+     * are the only dealer firm to list, and the two firms of the previous page's last row; each may be empty.
      */
     private static List<List<String>> listPermissions(ReferenceData data, int accountId, Arguments arguments) {
         Account reader = DealerCommands.findCaller(data, accountId);

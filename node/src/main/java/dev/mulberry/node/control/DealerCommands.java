@@ -14,8 +14,8 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
- * Runs the commands with which a dealer changes its own controls, at the control leader of its site. Their results are rows of a
- * {@link CommandBody}, because the client library has no JSON parser.
+ * Runs the commands with which a dealer changes its own controls, at the control leader of its site. Their results are
+ * rows of a {@link CommandBody}, because the client library has no JSON parser.
  */
 public final class DealerCommands {
     /** Starts the name of each command that a dealer may run. */

@@ -32,7 +32,10 @@ final class EnforcementSurvey {
                         .thenApply(publisher::listEnforcingShards));
     }
 
-    /** Waits briefly for every node. A silent one may lead a shard, so the other nodes of its site must then account for all shards. */
+    /**
+     * Waits briefly for every node. A silent one may lead a shard, so the other nodes of its site must then account for
+     * all shards.
+     */
     CompletableFuture<ChangeResult> awaitChange(long changeId, String summary) {
         String argument = Long.toString(changeId);
         return control.callAllNodes(PROPAGATION_TIMEOUT, AWAIT_COMMAND, argument)

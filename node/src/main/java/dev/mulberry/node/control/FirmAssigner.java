@@ -17,7 +17,9 @@ final class FirmAssigner {
         existingCount = firmsByName.size();
     }
 
-    /** Returns {@code account} with the firm of the argument at {@code index}. An empty one keeps the account's firm. */
+    /**
+     * Returns {@code account} with the firm of the argument at {@code index}. An empty one keeps the account's firm.
+     */
     Account assignFirm(Account account, Arguments row, int index) {
         if (row.getText(index).isEmpty()) {
             return account;

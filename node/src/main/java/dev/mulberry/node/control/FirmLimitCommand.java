@@ -28,7 +28,10 @@ final class FirmLimitCommand {
         });
     }
 
-    /** Returns the end of a command's summary that names the limited firms with a dealer account, or an empty text for none. */
+    /**
+     * Returns the end of a command's summary that names the limited firms with a dealer account, or an empty text for
+     * none.
+     */
     static String describeUncountedPostings(SortedSet<String> firmNames) {
         return firmNames.isEmpty() ? "" : "; " + FirmPage.describeUncountedPostings(firmNames);
     }

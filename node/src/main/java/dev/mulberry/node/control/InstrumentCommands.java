@@ -44,8 +44,8 @@ final class InstrumentCommands {
     }
 
     /**
-     * Rows are symbol, tick size, lot size, minimum quantity, minimum fill quantity, reference price, price band, maximum order value and
-     * price type. An empty rule keeps its value.
+     * Rows are symbol, tick size, lot size, minimum quantity, minimum fill quantity, reference price, price band,
+     * maximum order value and price type. An empty rule keeps its value.
      */
     private String defineInstruments(List<Arguments> rows, ChangeSet changes) {
         ReferenceData data = changes.getData();

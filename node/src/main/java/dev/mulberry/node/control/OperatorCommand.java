@@ -4,7 +4,10 @@ import dev.mulberry.node.reference.ReferenceData;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** A named action for operators. It runs on a control loop and may be repeated after a failure, so it must be idempotent. */
+/**
+ * A named action for operators. It runs on a control loop and may be repeated after a failure, so it must be
+ * idempotent.
+ */
 @FunctionalInterface
 public interface OperatorCommand {
     /** The node on which a command runs. */

@@ -22,8 +22,9 @@ import java.util.function.IntSupplier;
 import org.agrona.DirectBuffer;
 
 /**
- * Sends operator commands from any loop to a control loop, and repeats each until it is answered or times out. A call for a leader
- * can also pass through a <em>proxy</em>, another node of the caller's site. It keeps its id, so its target runs it once.
+ * Sends operator commands from any loop to a control loop, and repeats each until it is answered or times out. A call
+ * for a leader can also pass through a <em>proxy</em>, another node of the caller's site. It keeps its id, so its
+ * target runs it once.
  */
 public final class OperatorRelay implements LoopService {
     /** Receives exactly one of the two results. */
@@ -69,7 +70,9 @@ public final class OperatorRelay implements LoopService {
         this.sender = new ControlSender(loop);
     }
 
-    /** Runs a client's command through this node's control loop. The caller has checked that the client is an operator. */
+    /**
+     * Runs a client's command through this node's control loop. The caller has checked that the client is an operator.
+     */
     @SuppressWarnings("FutureReturnValueIgnored") // The callback receives the failure.
     public void submitCommand(long commandId, int operatorId, String command, byte[] body, Callback callback) {
         callCommand(node::getNodeId, new Invocation(commandId, operatorId, command, body), SUBMIT_TIMEOUT)
@@ -82,7 +85,9 @@ public final class OperatorRelay implements LoopService {
                 });
     }
 
-    /** Calls the node that {@code target} names at each attempt. The future fails only with a {@link CommandException}. */
+    /**
+     * Calls the node that {@code target} names at each attempt. The future fails only with a {@link CommandException}.
+     */
     CompletableFuture<byte[]> callCommand(IntSupplier target, Invocation invocation, Duration timeout) {
         return callCommand(target, invocation, timeout, /* mayUseProxy= */ false);
     }
@@ -107,7 +112,10 @@ public final class OperatorRelay implements LoopService {
         return call.result;
     }
 
-    /** Passes one attempt of the call of {@code callerAddress} to {@code nodeId}, and later its result back. Only the caller repeats it. */
+    /**
+     * Passes one attempt of the call of {@code callerAddress} to {@code nodeId}, and later its result back. Only the
+     * caller repeats it.
+     */
     void forwardCall(long callId, int callerAddress, int nodeId, Invocation invocation) {
         callerAddressesByForwardedCallId.put(callId, callerAddress);
         if (callerAddressesByForwardedCallId.size() > MAX_CALL_COUNT) {

@@ -26,7 +26,10 @@ final class PolicyKeys {
                 readNumber(settings, PARK_IDLE_MS, Integer.MAX_VALUE, defaults.parkIdleMillis()));
     }
 
-    /** Returns whether {@link #readPolicy} succeeds after {@code key} is set to {@code value}, or removed if that is empty. */
+    /**
+     * Returns whether {@link #readPolicy} succeeds after {@code key} is set to {@code value}, or removed if that is
+     * empty.
+     */
     static boolean isReadable(String key, String value) {
         try {
             var _ = readPolicy(Map.of(key, value), PolicySettings.DEFAULT);

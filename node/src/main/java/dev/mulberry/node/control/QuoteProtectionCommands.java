@@ -74,7 +74,10 @@ final class QuoteProtectionCommands {
         return (int) intervalMillis;
     }
 
-    /** Returns rows of the account, the value and the interval. The argument is the account of the previous page's last row, or empty. */
+    /**
+     * Returns rows of the account, the value and the interval. The argument is the account of the previous page's last
+     * row, or empty.
+     */
     private static List<List<String>> listSettings(ReferenceData data, int accountId, Arguments arguments) {
         Account reader = DealerCommands.findCaller(data, accountId);
         Account previous = data.findAccount(arguments.getText(0));

@@ -22,8 +22,9 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
- * Sums what each protected dealer trades in all shards of this site, imports included. Every node keeps the whole sum and may
- * trigger. Triggers are numbered, so those of several nodes count once, and the nodes repeat the numbers, so none is lost.
+ * Sums what each protected dealer trades in all shards of this site, imports included. Every node keeps the whole sum
+ * and may trigger. Triggers are numbered, so those of several nodes count once, and the nodes repeat the numbers, so
+ * none is lost.
  */
 final class QuoteProtectionMonitor implements PeriodicService {
     private static final long MAX_COLLECTION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -58,7 +59,10 @@ final class QuoteProtectionMonitor implements PeriodicService {
         sender = new ControlSender(loop);
     }
 
-    /** The values are increments, and the transport may duplicate a message. One that a later one has overtaken counts as lost. */
+    /**
+     * The values are increments, and the transport may duplicate a message. One that a later one has overtaken counts
+     * as lost.
+     */
     void onValues(ProtectedValuesDecoder message, long nowNanos) {
         if (message.sequence() <= lastSequencesBySenderId.get(message.senderId())) {
             return;

@@ -52,8 +52,8 @@ final class QuoteProtectionProposer {
     }
 
     /**
-     * Also tells the node the triggers that only the engine has, so one that any shard has committed reaches the others through every
-     * restart. Returns when to call it again.
+     * Also tells the node the triggers that only the engine has, so one that any shard has committed reaches the others
+     * through every restart. Returns when to call it again.
      */
     long proposeTriggers(long nowNanos) {
         int triggerVersion = dealers.getTriggerVersion();

@@ -12,8 +12,8 @@ import java.util.Map;
 import org.agrona.ExpandableArrayBuffer;
 
 /**
- * Drops from a log the reference prices that a later, published load has superseded, so that daily loads add only their headers to it.
- * A pruned change keeps its id and position, and the log defines the same prices as before.
+ * Drops from a log the reference prices that a later, published load has superseded, so that daily loads add only their
+ * headers to it. A pruned change keeps its id and position, and the log defines the same prices as before.
  */
 final class ReferencePricePruner {
     /** The positions in the log of the loads that have rows left, oldest first. */

@@ -17,7 +17,9 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** Hands each version of reference data to the node's other loops, and reports when the shards that it leads enforce it. */
+/**
+ * Hands each version of reference data to the node's other loops, and reports when the shards that it leads enforce it.
+ */
 final class ReferencePublisher {
     /** The version of a shard that this node does not lead, and therefore does not wait for. */
     static final long NOT_LEADER = Long.MAX_VALUE;
@@ -72,8 +74,9 @@ final class ReferencePublisher {
     }
 
     /**
-     * Publishes nothing until {@code synchronizedWithSite}: an old disk could otherwise revive a rotated secret. It also waits for
-     * {@code atAnnouncedHead}, so that the shards do not act on a halt or a disable whose end arrived in the same batch.
+     * Publishes nothing until {@code synchronizedWithSite}: an old disk could otherwise revive a rotated secret. It
+     * also waits for {@code atAnnouncedHead}, so that the shards do not act on a halt or a disable whose end arrived in
+     * the same batch.
      */
     long poll(long nowNanos, boolean synchronizedWithSite, boolean atAnnouncedHead) {
         long version = state.getData().getVersion();

@@ -52,13 +52,14 @@ import org.agrona.collections.LongHashSet;
  *   <li>Definitions and settings have one writer at a time, so they are never concurrent.
  *   <li>A resume, enable or unblock removes only the restrictions that its author had seen, so a concurrent one wins.
  *   <li>A close or disable has an id, so one that was given on both sides of a partition counts once. Before rules
- *       version 6 it has a number, and which of the ended ones are due depends on the order: {@link RestrictionNumbers}.
+ *       version 6 it has a number, and which of the ended ones are due depends on the order:
+ *       {@link RestrictionNumbers}.
  *   <li>The latest transition of the current schedule gives its phase.
  *   <li>A site's state only advances.
  * </ul>
  *
- * <p>A definition takes effect only after a second site holds it. Otherwise an id could reach the shards, be lost with the
- * writing site, and then be assigned to another name.
+ * <p>A definition takes effect only after a second site holds it. Otherwise an id could reach the shards, be lost with
+ * the writing site, and then be assigned to another name.
  */
 final class ReferenceState {
     /** A halt of the venue or an instrument, a delisting, or a disabled account. */
@@ -273,7 +274,9 @@ final class ReferenceState {
         advanceRestrictionVersion(change);
     }
 
-    /** An open holds back no import: that would delay confirmations at the day's peak, and nothing depends on its order. */
+    /**
+     * An open holds back no import: that would delay confirmations at the day's peak, and nothing depends on its order.
+     */
     private void applyScheduleStep(Change change) {
         ScheduleChanges.Step step = ScheduleChanges.decodeStep(change);
         hasTradingDayChange = true;

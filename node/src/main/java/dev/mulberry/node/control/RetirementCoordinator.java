@@ -20,18 +20,21 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides a retirement by a two-phase commit of the two surviving sites' control groups. Shards act only on the decision.
+ * Decides a retirement by a two-phase commit of the two surviving sites' control groups. Shards act only on the
+ * decision.
  *
  * <ol>
  *   <li>The operator's site logs a {@link RetirementProposal}, and checks that all shards of both survivors can vote.
  *   <li>The other survivor logs its consent, which binds it until it imports the outcome.
  *   <li>The operator's site logs the retire order if it has imported that consent in time, and otherwise withdraws the
  *       proposal. A new leader withdraws its predecessor's.
- *   <li>The other survivor imports the order, which decides it. Until then it is {@link ProvisionalRetirements provisional}.
+ *   <li>The other survivor imports the order, which decides it. Until then it is {@link ProvisionalRetirements
+ *       provisional}.
  * </ol>
  *
- * <p>If no outcome arrives, the other two may retire the operator's site, and {@link ChangeExchange} then imports no order from it.
- * Retirements of two different sites have a survivor in common, so at most one of them is decided. Confined to the control loop.
+ * <p>If no outcome arrives, the other two may retire the operator's site, and {@link ChangeExchange} then imports no
+ * order from it. Retirements of two different sites have a survivor in common, so at most one of them is decided.
+ * Confined to the control loop.
  */
 final class RetirementCoordinator implements PeriodicService {
     private static final String CONSENT_COMMAND = "site.consent";
@@ -47,7 +50,10 @@ final class RetirementCoordinator implements PeriodicService {
     private static final Duration CONSENT_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
-    /** A consent excludes the proposer's own retirement for this long, so that concurrent commands do not void each other's orders. */
+    /**
+     * A consent excludes the proposer's own retirement for this long, so that concurrent commands do not void each
+     * other's orders.
+     */
     private static final Duration OUTCOME_TIMEOUT = Duration.ofSeconds(15);
 
     private record Attempt(RetirementProposal proposal, CompletableFuture<ChangeResult> result) {}
@@ -162,7 +168,10 @@ final class RetirementCoordinator implements PeriodicService {
                         Scope.SITE_LEADER, invocation, changes -> VenueCommands.joinSite(target, survey, changes)));
     }
 
-    /** Returns a future for the first survey that shows no incomplete retirement of {@code target}, or that ends after {@code expiryNanos}. */
+    /**
+     * Returns a future for the first survey that shows no incomplete retirement of {@code target}, or that ends after
+     * {@code expiryNanos}.
+     */
     private CompletableFuture<SiteLinkSurvey> awaitClosedLogs(int target, long expiryNanos) {
         return surveySurvivors(target).thenCompose(survey -> {
             SiteState current = state.getData().getSiteState(target);
@@ -311,7 +320,10 @@ final class RetirementCoordinator implements PeriodicService {
         });
     }
 
-    /** Returns the retirement of another site, decided or consented to, that keeps this site from supporting {@code proposal}. */
+    /**
+     * Returns the retirement of another site, decided or consented to, that keeps this site from supporting
+     * {@code proposal}.
+     */
     private Optional<String> findConflict(RetirementProposal proposal) {
         ReferenceData data = state.getData();
         for (int site = 0; site < data.getSiteCount(); site++) {
@@ -362,7 +374,10 @@ final class RetirementCoordinator implements PeriodicService {
                 && !state.getData().isOwnInstallationRetired();
     }
 
-    /** Returns the keys of this site's proposal if no command waits for it, of its consent if that no longer binds, and of its settled orders. */
+    /**
+     * Returns the keys of this site's proposal if no command waits for it, of its consent if that no longer binds, and
+     * of its settled orders.
+     */
     private List<String> listObsoleteKeys() {
         List<String> keys = new ArrayList<>();
         if (attempt == null || attempt.result().isDone()) {
@@ -383,8 +398,8 @@ final class RetirementCoordinator implements PeriodicService {
     }
 
     /**
-     * Returns whether the order was lost in a change of leader, or the other survivor holds it. That site's own retirement implies
-     * that it did, since the target's logs must be closed first.
+     * Returns whether the order was lost in a change of leader, or the other survivor holds it. That site's own
+     * retirement implies that it did, since the target's logs must be closed first.
      */
     private boolean isOrderSettled(RetirementProposal proposal) {
         int thirdSite = getThirdSite(proposal);

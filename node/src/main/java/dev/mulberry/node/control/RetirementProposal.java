@@ -8,8 +8,8 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * One attempt to retire a site. The proposing site and the consenting site each record it in a setting of their own, which
- * every release stores and relays.
+ * One attempt to retire a site. The proposing site and the consenting site each record it in a setting of their own,
+ * which every release stores and relays.
  *
  * @param siteTransitionCount the retire and join orders that the proposer held; any further order voids the proposal
  * @param attemptId random, so that a consent never covers a later attempt
@@ -25,7 +25,10 @@ record RetirementProposal(int target, int proposer, int siteTransitionCount, lon
         return "retirement.consent." + NodeId.formatSiteName(site);
     }
 
-    /** Only its own site writes such a key, so that of a retired site stays, without effect, until the replacement clears it. */
+    /**
+     * Only its own site writes such a key, so that of a retired site stays, without effect, until the replacement
+     * clears it.
+     */
     static boolean isKeyOfRetiredSite(String key, ReferenceData data) {
         return IntStream.range(0, data.getSiteCount())
                 .filter(site -> data.getSiteState(site).retired())
@@ -45,7 +48,10 @@ record RetirementProposal(int target, int proposer, int siteTransitionCount, lon
                 fields.parseArgument(3, "attempt id", Long::parseLong));
     }
 
-    /** Returns the open proposal to which {@code site} has consented. The site takes part in no other site's retirement meanwhile. */
+    /**
+     * Returns the open proposal to which {@code site} has consented. The site takes part in no other site's retirement
+     * meanwhile.
+     */
     static Optional<RetirementProposal> findOpenConsent(ReferenceState state, int site) {
         return Optional.ofNullable(state.getData().getSettings().get(getConsentKey(site)))
                 .map(RetirementProposal::parseValue)

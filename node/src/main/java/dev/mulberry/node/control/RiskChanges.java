@@ -14,12 +14,17 @@ import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.stream.Gatherers;
 
-/** The changes that define risk controls. Reference prices have a kind of their own, because they are replaced daily. */
+/**
+ * The changes that define risk controls. Reference prices have a kind of their own, because they are replaced daily.
+ */
 final class RiskChanges {
     /** A site of an earlier release can neither apply these changes nor import the reasons of their refusals. */
     static final int FIRST_RULES_VERSION = 6;
 
-    /** A change with more reference prices is a daily load, whose rows are neither listed nor kept once they are superseded. */
+    /**
+     * A change with more reference prices is a daily load, whose rows are neither listed nor kept once they are
+     * superseded.
+     */
     static final int MAX_LISTED_PRICE_COUNT = 20;
 
     /** Keeps a change within the 128 KiB of a Raft entry. */

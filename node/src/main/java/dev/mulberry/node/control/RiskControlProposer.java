@@ -9,7 +9,10 @@ import dev.mulberry.protocol.RiskRules;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
 
-/** The part of {@link ShardControlService} that brings the value rules, the daily limits and their time zone into the engine. */
+/**
+ * The part of {@link ShardControlService} that brings the value rules, the daily limits and their time zone into the
+ * engine.
+ */
 final class RiskControlProposer {
     private static final long OFFSET_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 

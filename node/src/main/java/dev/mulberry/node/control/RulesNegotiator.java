@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * import, so it begins when, in one survey, every node of every site that is not retired reports that it applies it.
  * Other nodes adopt that decision, and each records it on its disk.
  *
- * <p>A new cluster does not wait for its other sites: a site whose control group was bootstrapped as a whole begins with the
- * newest version. One node's bootstrap proves nothing, because it may be a mistake during an upgrade.
+ * <p>A new cluster does not wait for its other sites: a site whose control group was bootstrapped as a whole begins
+ * with the newest version. One node's bootstrap proves nothing, because it may be a mistake during an upgrade.
  *
  * <p>Confined to the control loop.
  */
@@ -50,7 +50,10 @@ public final class RulesNegotiator implements PeriodicService {
     private long nextSurveyNanos;
     private int storedVersion;
 
-    /** Reads the data directory, which blocks, and registers the commands. The caller adds this service to {@code control}. */
+    /**
+     * Reads the data directory, which blocks, and registers the commands. The caller adds this service to
+     * {@code control}.
+     */
     public RulesNegotiator(NodeContext node, LoopContext loop, ControlLoop control, FileSystem fileSystem)
             throws IOException {
         this.node = node;
@@ -139,7 +142,10 @@ public final class RulesNegotiator implements PeriodicService {
                         && refusal.getReason() == Reason.UNKNOWN_COMMAND);
     }
 
-    /** A node on an empty or old disk may not know the version yet, but a majority of a group's size includes one that does. */
+    /**
+     * A node on an empty or old disk may not know the version yet, but a majority of a group's size includes one that
+     * does.
+     */
     private void recordAnswer(int nodeId, @Nullable Throwable failure) {
         int site = NodeId.getSite(nodeId);
         if (failure != null || site == node.getSite()) {

@@ -21,7 +21,9 @@ public final class RulesVersionFile {
         FORMAT.replaceFile(fileSystem, PATH, fields -> fields.putInt(rulesVersion));
     }
 
-    /** Returns the oldest version if the file is missing or damaged. The node then learns the version from its peers. */
+    /**
+     * Returns the oldest version if the file is missing or damaged. The node then learns the version from its peers.
+     */
     static int loadVersion(FileSystem fileSystem) throws IOException {
         try {
             int rulesVersion = fileSystem.exists(PATH)

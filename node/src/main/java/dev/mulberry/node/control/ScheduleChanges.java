@@ -117,8 +117,9 @@ final class ScheduleChanges {
     }
 
     /**
-     * Adds the transitions that are due at {@code now}, and returns the state after them. A site that has missed several
-     * days adds every close: one that it left out would run when it arrives from another site, and end newer postings.
+     * Adds the transitions that are due at {@code now}, and returns the state after them. A site that has missed
+     * several days adds every close: one that it left out would run when it arrives from another site, and end newer
+     * postings.
      */
     static ScheduleState addDueTransitions(ChangeSet changes, ScheduleState state, Instant now) {
         TradingSchedule schedule = state.schedule();

@@ -18,7 +18,10 @@ final class ScheduleRunner implements PeriodicService {
 
     private static final long MAX_ON_TIME_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    /** A site that was down may have an outdated schedule, so it lets the other sites' changes arrive before it catches up. */
+    /**
+     * A site that was down may have an outdated schedule, so it lets the other sites' changes arrive before it catches
+     * up.
+     */
     private static final long CATCH_UP_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private final NodeContext node;

@@ -18,9 +18,10 @@ import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**
- * On a shard's leader, proposes the difference between the node's reference data and the engine's closes, halts, disabled accounts
- * and policy. Each command carries the data's version, so a leader whose node is behind cannot undo a newer one.
- * The venue is also halted while the node's {@link ControlLease} is expired, or its {@link CloseDeadline} has passed.
+ * On a shard's leader, proposes the difference between the node's reference data and the engine's closes, halts,
+ * disabled accounts and policy. Each command carries the data's version, so a leader whose node is behind cannot undo a
+ * newer one. The venue is also halted while the node's {@link ControlLease} is expired, or its {@link CloseDeadline}
+ * has passed.
  */
 final class ShardControlService implements ShardService {
     /** Covers a dropped notice from the control loop. */
@@ -44,7 +45,10 @@ final class ShardControlService implements ShardService {
 
     private boolean proposedPreOpen;
 
-    /** Set for a leader whose node has started without reference data, and so may lack a change that is in force, or whose halt is due. */
+    /**
+     * Set for a leader whose node has started without reference data, and so may lack a change that is in force, or
+     * whose halt is due.
+     */
     private boolean awaitingControlState;
 
     ShardControlService(Shard shard, ControlLease lease, LongConsumer appliedVersionConsumer) {
@@ -141,7 +145,9 @@ final class ShardControlService implements ShardService {
         return Math.min(Loop.computeNextTick(nowNanos, CHECK_INTERVAL_NANOS), deadlineNanos);
     }
 
-    /** Returns whether the engine has applied the node's reference data or, without any, the halt of an expired lease. */
+    /**
+     * Returns whether the engine has applied the node's reference data or, without any, the halt of an expired lease.
+     */
     private boolean hasControlState(ReferenceData data, boolean isLeaseExpired) {
         ShardEngine engine = shard.getEngine();
         return data.isLoaded()
@@ -191,8 +197,8 @@ final class ShardControlService implements ShardService {
     }
 
     /**
-     * Precedes a resume of the same version, which would fill the accounts' orders. A numbered disable that has ended cancels them too,
-     * unless it is older than this shard's state.
+     * Precedes a resume of the same version, which would fill the accounts' orders. A numbered disable that has ended
+     * cancels them too, unless it is older than this shard's state.
      */
     private void proposeDisables(ReferenceData data, ShardEngine engine) {
         Map<Integer, Boolean> differences = findDifferences(

@@ -17,7 +17,9 @@ record SiteLinkSurvey(int shardCount, List<NodeStatus> nodes) {
         return findVoteObstacle(first, second).or(() -> findVoteObstacle(second, first));
     }
 
-    /** Returns the reason why retiring {@code target} may give up history, if neither other site has all of a shard's. */
+    /**
+     * Returns the reason why retiring {@code target} may give up history, if neither other site has all of a shard's.
+     */
     Optional<String> findHistoryLoss(int target) {
         long completeShardCount = nodes.stream()
                 .flatMap(SiteLinkSurvey::streamLinks)

@@ -11,8 +11,9 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Collects from the site's nodes which shards have passed their rollback check. A shard that was idle since a backup passes
- * on that backup. If it then logged an event, neither the backup nor the current disks would hold the site's logs.
+ * Collects from the site's nodes which shards have passed their rollback check. A shard that was idle since a backup
+ * passes on that backup. If it then logged an event, neither the backup nor the current disks would hold the site's
+ * logs.
  *
  * <p>The results are kept in memory, so a restart of the whole site discards them. Confined to the control loop.
  */

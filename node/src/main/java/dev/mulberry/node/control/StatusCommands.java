@@ -21,7 +21,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** The {@code node.status} and {@code status} commands. They need no leader, because they matter most when there is none. */
+/**
+ * The {@code node.status} and {@code status} commands. They need no leader, because they matter most when there is
+ * none.
+ */
 final class StatusCommands {
     private static final String NODE_STATUS_COMMAND = "node.status";
     private static final Duration NODE_TIMEOUT = Duration.ofMillis(1500);

@@ -22,7 +22,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The operator commands for the pre-open and the schedule. The stricter of the operators' and the schedule's phase applies. */
+/**
+ * The operator commands for the pre-open and the schedule. The stricter of the operators' and the schedule's phase
+ * applies.
+ */
 final class TradingDayCommands {
     static final Restriction PRE_OPEN = new Restriction(RestrictionKind.PRE_OPEN, Protocol.ALL_INSTRUMENTS);
     private static final Restriction HALT = new Restriction(RestrictionKind.VENUE_HALT, Protocol.ALL_INSTRUMENTS);

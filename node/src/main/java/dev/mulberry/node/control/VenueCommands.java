@@ -98,7 +98,10 @@ final class VenueCommands {
         return "applied " + policy;
     }
 
-    /** The answer tells an operator to empty the retired site's disks, so {@code survey} must show that its logs are closed. */
+    /**
+     * The answer tells an operator to empty the retired site's disks, so {@code survey} must show that its logs are
+     * closed.
+     */
     static String joinSite(int site, SiteLinkSurvey survey, ChangeSet changes) {
         SiteState current = changes.getData().getSiteState(site);
         if (current.equals(SiteState.INITIAL)) {

@@ -7,9 +7,9 @@ import java.util.Arrays;
  * The index of each account's last event in each origin log. When a gateway fails, a thousand sessions resume on every
  * shard, and almost none has missed anything there. This table shows that without a scan of history.
  *
- * <p>The cursor of an account that has missed something is its previous event, which on a hot shard can be far behind the
- * events in memory. So a log is divided into <em>spans</em>, and the table also has the account's last event before the span
- * of its newest. A replay from there on starts at that span.
+ * <p>The cursor of an account that has missed something is its previous event, which on a hot shard can be far behind
+ * the events in memory. So a log is divided into <em>spans</em>, and the table also has the account's last event before
+ * the span of its newest. A replay from there on starts at that span.
  *
  * <p>Followers keep it too, because the failed node also led shards. It knows only the events that this process
  * applied.
@@ -27,7 +27,9 @@ final class AccountActivity {
 
     private final long[] endIndexes = new long[Protocol.MAX_SITE_COUNT];
 
-    /** For each origin, the two accounts of each event that its table lacks. The last is that of {@link #endIndexes}. */
+    /**
+     * For each origin, the two accounts of each event that its table lacks. The last is that of {@link #endIndexes}.
+     */
     private final int[][] pendingAccountIds = new int[Protocol.MAX_SITE_COUNT][2 * BATCH_EVENT_COUNT];
 
     private final int[] pendingLengths = new int[Protocol.MAX_SITE_COUNT];
@@ -52,8 +54,8 @@ final class AccountActivity {
     }
 
     /**
-     * Returns the index after which a replay for the account must start: it has no event after {@code afterIndex} and through
-     * that index. A result of at least {@code lastIndex}, the end of the log, means that it has missed nothing.
+     * Returns the index after which a replay for the account must start: it has no event after {@code afterIndex} and
+     * through that index. A result of at least {@code lastIndex}, the end of the log, means that it has missed nothing.
      */
     long findReplayStart(int accountId, int origin, long afterIndex, long lastIndex) {
         applyPendingUpdates(origin);

@@ -3,8 +3,8 @@ package dev.mulberry.node.feed;
 import java.util.Arrays;
 
 /**
- * One bit for each pair of an account and a <em>slot</em>. An account's bits are adjacent, so one read finds up to 64 slots,
- * and three slots take only four bits per account. Account ids start at {@link ReportWriter#ALL_ACCOUNTS}.
+ * One bit for each pair of an account and a <em>slot</em>. An account's bits are adjacent, so one read finds up to 64
+ * slots, and three slots take only four bits per account. Account ids start at {@link ReportWriter#ALL_ACCOUNTS}.
  */
 final class AccountMatrix {
     private static final int WORD_SHIFT = Integer.numberOfTrailingZeros(Long.SIZE);

@@ -17,8 +17,8 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * Finds the time up to which events of a request may be archived. That is 0 if its id shows that the request is newer than the
- * archive: because the id is a later time, or because a request with a slightly lower id started later.
+ * Finds the time up to which events of a request may be archived. That is 0 if its id shows that the request is newer
+ * than the archive: because the id is a later time, or because a request with a slightly lower id started later.
  */
 record ArchivedRequestCheck(
         MergedHistory history, int accountId, long requestId, LongConsumer callback, Consumer<Reason> failureCallback) {
@@ -78,7 +78,9 @@ record ArchivedRequestCheck(
         });
     }
 
-    /** The condition sets {@code found} itself, because a merged page withholds its events until every origin has one. */
+    /**
+     * The condition sets {@code found} itself, because a merged page withholds its events until every origin has one.
+     */
     private Predicate<HistoryEvent> createCondition(AtomicBoolean found) {
         Event event = new Event();
         return stored -> {

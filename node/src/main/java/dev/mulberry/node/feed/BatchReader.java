@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Iterates over the messages that a {@link BatchWriter} concatenated. The caller reads each message to its end, because
- * that is where the next one starts. Every method throws {@link MalformedFrameException}
- * for a message that does not fit the transport message.
+ * that is where the next one starts. Every method throws {@link MalformedFrameException} for a message that does not
+ * fit the transport message.
  */
 public final class BatchReader {
     private final UnsafeBuffer buffer = new UnsafeBuffer();

@@ -16,7 +16,10 @@ import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.storage.history.HistoryQuery;
 
-/** Answers one copy of an operator's bust: it reads the fill by its index, and proposes the bust unless the shard has one. */
+/**
+ * Answers one copy of an operator's bust: it reads the fill by its index, and proposes the bust unless the shard has
+ * one.
+ */
 final class BustRead {
     private final MergedHistory history;
     private final QueryStep step;

@@ -57,7 +57,10 @@ final class CutSearch {
         findArchivedTimestamp(this::findAtTimestamp);
     }
 
-    /** Finds a timestamp that no archived event exceeds, or 0 if none is archived. It does not call the search's callback. */
+    /**
+     * Finds a timestamp that no archived event exceeds, or 0 if none is archived. It does not call the search's
+     * callback.
+     */
     void findArchivedTimestamp(LongConsumer consumer) {
         readFirstTimestamps(0, 0, consumer);
     }
@@ -105,7 +108,10 @@ final class CutSearch {
         });
     }
 
-    /** Completes the cut from the last IMPORTED event up to {@code toIndex}. A log reads only forwards, so the windows double. */
+    /**
+     * Completes the cut from the last IMPORTED event up to {@code toIndex}. A log reads only forwards, so the windows
+     * double.
+     */
     private void searchImportsBackwards(int site, long toIndex, long windowEventCount) {
         long archivedIndex = history.getLog(site).getStartPosition().index();
         if (toIndex <= archivedIndex) {

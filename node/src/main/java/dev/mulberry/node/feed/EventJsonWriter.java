@@ -18,9 +18,7 @@ import java.util.Set;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 
-/**
- * Formats an event's fields as a JSON object, without a map per event.
- */
+/** Formats an event's fields as a JSON object, without a map per event. */
 final class EventJsonWriter {
     @SuppressWarnings("ArrayRecordComponent") // Never modified or compared.
     private record Member(EventField field, byte[] prefix) {}

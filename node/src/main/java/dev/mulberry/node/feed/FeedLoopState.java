@@ -9,7 +9,10 @@ import dev.mulberry.node.feed.codec.RequestBatchDecoder;
 import dev.mulberry.node.runtime.BackgroundScheduler;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** What the feeds of one loop's shards share: the scheduler of their reads, and the flyweights, which thus stay in the processor's cache. */
+/**
+ * What the feeds of one loop's shards share: the scheduler of their reads, and the flyweights, which thus stay in the
+ * processor's cache.
+ */
 public final class FeedLoopState {
     final BackgroundScheduler reads;
 

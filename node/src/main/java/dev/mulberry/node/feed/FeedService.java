@@ -239,7 +239,10 @@ public final class FeedService implements ShardService {
         return shard.isLeader() && shard.getRaftGroup().getTerm() == term;
     }
 
-    /** A loop that changes its route has another address. A delayed batch of the old route must not run a command that was refused since. */
+    /**
+     * A loop that changes its route has another address. A delayed batch of the old route must not run a command that
+     * was refused since.
+     */
     private void closePredecessors(long subscriptionId) {
         for (Subscription open : subscriptions.getSubscriptions()) {
             if (UsedSubscriptionIds.isSuccessor(subscriptionId, open.getId())) {

@@ -8,7 +8,10 @@ import dev.mulberry.storage.history.HistoryPage;
 import dev.mulberry.storage.history.OriginLog;
 import org.agrona.DirectBuffer;
 
-/** A shard's origin logs, addressed by client positions. {@link PageReader} merges their events. Confined to the shard's loop. */
+/**
+ * A shard's origin logs, addressed by client positions. {@link PageReader} merges their events. Confined to the shard's
+ * loop.
+ */
 final class MergedHistory {
     private final Shard shard;
     private final StableFrontier stableFrontier;

@@ -16,7 +16,10 @@ import dev.mulberry.protocol.Reason;
 import java.util.List;
 import org.agrona.collections.IntHashSet;
 
-/** Answers one step of a query for open requests, or one copy of an operator's cancel. A background task encodes the page. */
+/**
+ * Answers one step of a query for open requests, or one copy of an operator's cancel. A background task encodes the
+ * page.
+ */
 final class OpenRequestRead {
     /** The cost of a step, besides the rows that it visits. */
     static final int ROWS_PER_STEP = 32;

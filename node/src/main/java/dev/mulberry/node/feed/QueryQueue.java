@@ -10,8 +10,9 @@ import org.agrona.collections.Int2IntCounterMap;
 /**
  * Runs a limited number of one shard's query steps at a time. Accounts take turns.
  *
- * <p>Reads of history share a thread with replays, backlogs and the history's own writes. A gateway repeats a step until it is
- * answered, so without this queue a slow thread would be given ever more to read. A repeat only keeps its step waiting.
+ * <p>Reads of history share a thread with replays, backlogs and the history's own writes. A gateway repeats a step
+ * until it is answered, so without this queue a slow thread would be given ever more to read. A repeat only keeps its
+ * step waiting.
  */
 final class QueryQueue {
 

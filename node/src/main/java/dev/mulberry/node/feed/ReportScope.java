@@ -13,7 +13,8 @@ import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The accounts that one report query selects, and the names that its reader may see. Immutable, so a background task can use it.
+ * The accounts that one report query selects, and the names that its reader may see. Immutable, so a background task
+ * can use it.
  *
  * @param readerAccountId whose data the client may see, or {@link ReportWriter#ALL_ACCOUNTS}
  * @param accountId the one selected account, or {@link ReportWriter#ALL_ACCOUNTS}
@@ -58,7 +59,9 @@ record ReportScope(ReferenceData referenceData, int readerAccountId, int account
         return null;
     }
 
-    /** An import can name an account or instrument before this node has its definition. The client repeats the query. */
+    /**
+     * An import can name an account or instrument before this node has its definition. The client repeats the query.
+     */
     static void rejectForReferenceData(QueryStep step, long queryId) {
         step.sendRejection(
                 queryId,

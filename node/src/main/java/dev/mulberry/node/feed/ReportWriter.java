@@ -42,8 +42,8 @@ import java.nio.ByteOrder;
 /**
  * The stateless translation of an event into execution reports, shared by the live feed, replay and queries.
  *
- * <p>Reports are most of a gateway's output, so their fields are stored straight into the output array, at the generated
- * encoder's offsets. See journal/measurements/one-site-throughput.md.
+ * <p>Reports are most of a gateway's output, so their fields are stored straight into the output array, at the
+ * generated encoder's offsets. See journal/measurements/one-site-throughput.md.
  */
 public final class ReportWriter {
     /** The account id that stands for every account, in a drop copy or an operator's query. */
@@ -102,7 +102,10 @@ public final class ReportWriter {
         }
     }
 
-    /** Appends {@code FillBusted} for {@code bust}, which has {@code accountId} on one side. A drop copy gets the trader's side. */
+    /**
+     * Appends {@code FillBusted} for {@code bust}, which has {@code accountId} on one side. A drop copy gets the
+     * trader's side.
+     */
     public void writeBust(FrameWriter output, int accountId, int origin, long position, Event bust) {
         boolean isMaker = accountId != ALL_ACCOUNTS && accountId != bust.getAccountId();
         long postingRequestId = bust.get(EventField.POSTING_REQUEST_ID);

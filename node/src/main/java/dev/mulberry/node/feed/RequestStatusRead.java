@@ -87,7 +87,10 @@ final class RequestStatusRead {
         }
     }
 
-    /** The final report of a forwarded amend is in another origin log, which retention may have cut at a later timestamp. */
+    /**
+     * The final report of a forwarded amend is in another origin log, which retention may have cut at a later
+     * timestamp.
+     */
     private void searchUnlessArchived(Cursor after, long minTimestamp) {
         new CutSearch(history, _ -> {}, this::sendFailure).findArchivedTimestamp(archivedTimestamp -> {
             if (archivedTimestamp > minTimestamp) {
@@ -135,7 +138,9 @@ final class RequestStatusRead {
                 history.getStart().advanceTo(after), filter, this::createCondition, Long.MAX_VALUE, this::onPage);
     }
 
-    /** It runs on the thread that scans the log, so that the loop receives and decodes only the events of this request. */
+    /**
+     * It runs on the thread that scans the log, so that the loop receives and decodes only the events of this request.
+     */
     private Predicate<HistoryEvent> createCondition() {
         Event decoded = new Event();
         return stored -> EventCodec.decode(

@@ -16,7 +16,9 @@ final class SiteMasks {
         return (short) siteMask;
     }
 
-    /** Like {@link #findUnreachableSites}, without a retired site whose log is closed, because that has no more events. */
+    /**
+     * Like {@link #findUnreachableSites}, without a retired site whose log is closed, because that has no more events.
+     */
     static short findUnreachableActiveSites(Shard shard) {
         int siteMask = 0;
         for (int site : Protocol.listSites(findUnreachableSites(shard))) {
@@ -25,7 +27,9 @@ final class SiteMasks {
         return (short) siteMask;
     }
 
-    /** Returns the sites that can still fill, and have not acknowledged the event of {@code origin} at {@code index}. */
+    /**
+     * Returns the sites that can still fill, and have not acknowledged the event of {@code origin} at {@code index}.
+     */
     static short findPendingSites(Shard shard, int origin, long index) {
         ShardEngine engine = shard.getEngine();
         int siteMask = 0;

@@ -49,8 +49,8 @@ final class StableFrontier {
     }
 
     /**
-     * Makes the frontier pass {@code timestamp} within a round trip, if that time has passed and every site is reachable.
-     * Without an event, an idle shard cannot be told from one whose other sites are partitioned.
+     * Makes the frontier pass {@code timestamp} within a round trip, if that time has passed and every site is
+     * reachable. Without an event, an idle shard cannot be told from one whose other sites are partitioned.
      */
     void requestAdvance(long timestamp) {
         NodeContext node = shard.getNodeContext();

@@ -10,8 +10,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A leader's subscriptions, the accounts that each receives live, and which of them are due for a flush. An event or a flush
- * touches only the subscriptions that it concerns.
+ * A leader's subscriptions, the accounts that each receives live, and which of them are due for a flush. An event or a
+ * flush touches only the subscriptions that it concerns.
  */
 final class SubscriptionTable {
     private static final int INITIAL_SLOT_COUNT = 4;
@@ -55,7 +55,10 @@ final class SubscriptionTable {
         accounts.setBit(accountId, subscription.slot, included);
     }
 
-    /** Passes an event to the subscriptions of its account keys, each negative if absent. An event without a first key has no second. */
+    /**
+     * Passes an event to the subscriptions of its account keys, each negative if absent. An event without a first key
+     * has no second.
+     */
     void routeEvent(int origin, long index, Event event, int firstAccountId, int secondAccountId) {
         if (firstAccountId < 0) {
             return;

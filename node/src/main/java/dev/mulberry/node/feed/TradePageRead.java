@@ -29,7 +29,10 @@ import java.util.List;
 import java.util.Map;
 import org.agrona.collections.IntHashSet;
 
-/** Reads one page of the trades in a range of one origin log. The loop only starts the read; a background task encodes the page. */
+/**
+ * Reads one page of the trades in a range of one origin log. The loop only starts the read; a background task encodes
+ * the page.
+ */
 final class TradePageRead {
     /** Keeps a page within one frame, even if each trade has two new parties with the longest names. */
     private static final int MAX_BODY_BYTES = Protocol.MAX_MESSAGE_BYTES - 4096;

@@ -3,8 +3,9 @@ package dev.mulberry.node.feed;
 import org.agrona.collections.LongArrayList;
 
 /**
- * The newest subscription id of each gateway loop that a leader has served, including those of processes that have since
- * restarted. A delayed first batch must not reopen its subscription, or a command that was refused would run after all.
+ * The newest subscription id of each gateway loop that a leader has served, including those of processes that have
+ * since restarted. A delayed first batch must not reopen its subscription, or a command that was refused would run
+ * after all.
  */
 final class UsedSubscriptionIds {
     /** Each loop counts up from a random id, so ids this close belong to one loop of one process. */

@@ -15,7 +15,10 @@ import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import org.jspecify.annotations.Nullable;
 
-/** Passes a gateway loop's logons and refusals to the node's {@link AccessLog}, and answers its clients' queries of that log. */
+/**
+ * Passes a gateway loop's logons and refusals to the node's {@link AccessLog}, and answers its clients' queries of that
+ * log.
+ */
 final class AccessRecorder {
     private static final int MAX_SEARCHES_PER_ACCOUNT = 8;
 

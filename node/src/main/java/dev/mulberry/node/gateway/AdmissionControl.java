@@ -6,10 +6,11 @@ import java.util.concurrent.TimeUnit;
 /**
  * Decides whether one shard's queue at a gateway takes another request. Refusing here costs the shard nothing.
  *
- * <p>A long delay is not proof of overload. After an election or a slow fsync it falls at once, and on a slow network it stays
- * level; refusals would help in neither case. Overload makes it <em>grow</em>. As in CoDel, the measure is the least delay of
- * each interval. Shedding starts when that has grown for several intervals, far above its long-term minimum, the <em>base
- * delay</em>. The queue is then limited to what the shard completes in the target delay, which keeps the shard busy.
+ * <p>A long delay is not proof of overload. After an election or a slow fsync it falls at once, and on a slow network
+ * it stays level; refusals would help in neither case. Overload makes it <em>grow</em>. As in CoDel, the measure is the
+ * least delay of each interval. Shedding starts when that has grown for several intervals, far above its long-term
+ * minimum, the <em>base delay</em>. The queue is then limited to what the shard completes in the target delay, which
+ * keeps the shard busy.
  *
  * <p>Fixed capacities bound the queues in every other case. Cancels are exempt; {@link SessionInput} bounds them.
  */
@@ -62,8 +63,8 @@ final class AdmissionControl {
     }
 
     /**
-     * A post gets more room. Every cancel is accepted, so the book would run empty if the posts that replace the cancelled
-     * ones were refused as often as orders.
+     * A post gets more room. Every cancel is accepted, so the book would run empty if the posts that replace the
+     * cancelled ones were refused as often as orders.
      */
     boolean admitsRequest(AccountUsage account, int queuedCount, boolean isPost) {
         int factor = isPost ? POST_CAPACITY_FACTOR : 1;

@@ -31,9 +31,9 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Conflated book updates. The gateway polls each subscribed book once for all its sessions of one firm, and passes it on when it
- * has changed. The leader keeps no state and does no work per order, and a slow reader simply gets the latest book
- * later.
+ * Conflated book updates. The gateway polls each subscribed book once for all its sessions of one firm, and passes it
+ * on when it has changed. The leader keeps no state and does no work per order, and a slow reader simply gets the
+ * latest book later.
  */
 final class BookSubscriptions {
     /** Refreshes happen on this grid, so it is also the shortest update interval. */
@@ -183,7 +183,9 @@ final class BookSubscriptions {
             this.key = key;
         }
 
-        /** Returns the subscriber's account with the fewest subscriptions, so that no other account's queue delays it. */
+        /**
+         * Returns the subscriber's account with the fewest subscriptions, so that no other account's queue delays it.
+         */
         int selectChargedAccountId() {
             return Collections.min(
                             subscribers,

@@ -53,7 +53,9 @@ final class CommandPool {
         return command;
     }
 
-    /** Returns a command that ends one request for the mass cancel {@code massCancelId}, whose acceptance waits for it. */
+    /**
+     * Returns a command that ends one request for the mass cancel {@code massCancelId}, whose acceptance waits for it.
+     */
     PendingCommand acquireWithdrawal(
             Session session, long massCancelId, int instrumentId, long targetRequestId, boolean atAllSites) {
         int length = commands.writeWithdrawal(

@@ -19,9 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The requests of a gateway loop for one shard. Each is <em>held</em> until its stream has started and this site has
  * reached its cursor, then <em>unsent</em> until there is a leader, <em>throttled</em> while its account's window is
- * full, <em>released</em> until the shard's window has room, and <em>in flight</em>
- * until the leader has applied it. Logged answers do not pass through here: they reach the session in its report
- * stream.
+ * full, <em>released</em> until the shard's window has room, and <em>in flight</em> until the leader has applied it.
+ * Logged answers do not pass through here: they reach the session in its report stream.
  */
 final class CommandQueue {
 
@@ -40,8 +39,9 @@ final class CommandQueue {
     private static final long MIN_EXPIRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /**
-     * About ten times the cost of scanning one cancel. Cancels do not expire, so at a fixed interval the scans of all shards could
-     * take the whole loop, and starve the replays that held cancels await. See journal/bugs/cancels/overload-sustains-itself.md.
+     * About ten times the cost of scanning one cancel. Cancels do not expire, so at a fixed interval the scans of all
+     * shards could take the whole loop, and starve the replays that held cancels await. See
+     * journal/bugs/cancels/overload-sustains-itself.md.
      */
     private static final long EXPIRY_INTERVAL_NANOS_PER_CANCEL = TimeUnit.MICROSECONDS.toNanos(10);
 
@@ -99,7 +99,10 @@ final class CommandQueue {
     /** False only if no command is held, throttled or released. */
     private boolean hasBacklog;
 
-    /** The command number of the first slot of {@link #inFlight}. An empty ring restarts there, so that the same slots stay in the cache. */
+    /**
+     * The command number of the first slot of {@link #inFlight}. An empty ring restarts there, so that the same slots
+     * stay in the cache.
+     */
     private long slotOriginNumber;
 
     private long firstNumber = 1;
@@ -322,7 +325,9 @@ final class CommandQueue {
         }
     }
 
-    /** Has the held commands examined at the end of this batch, because a stream may have started or a log has closed. */
+    /**
+     * Has the held commands examined at the end of this batch, because a stream may have started or a log has closed.
+     */
     void requestHeldScan() {
         heldThreshold.setAll(0, 0, 0);
     }
@@ -397,7 +402,10 @@ final class CommandQueue {
         }
     }
 
-    /** The withdrawals must be committed before the mass cancel is accepted, because this node may fail while it holds their targets. */
+    /**
+     * The withdrawals must be committed before the mass cancel is accepted, because this node may fail while it holds
+     * their targets.
+     */
     private void withdrawHeldCommands(Session session) {
         for (PendingCommand command : held) {
             if (command.getSession().equals(session) && !command.withdrawnWhileHeld) {
@@ -406,7 +414,10 @@ final class CommandQueue {
         }
     }
 
-    /** Appends a withdrawal to {@link #unsent}, and returns true, if the session created a mass cancel after {@code command}. */
+    /**
+     * Appends a withdrawal to {@link #unsent}, and returns true, if the session created a mass cancel after
+     * {@code command}.
+     */
     private boolean withdrawIfOvertaken(PendingCommand command) {
         Session session = command.getSession();
         long massCancelId = session.findCoveringMassCancelId(command.requestId, command.instrumentId);

@@ -8,8 +8,8 @@ import org.agrona.collections.LongArrayQueue;
 /** Sessions whose output may wait. It arrives in bursts, and a few writes per poll keep it from delaying new orders. */
 final class DeferredWrites {
     /**
-     * A poll without spare time makes as many writes as the square of the oldest one's lateness in this unit. On a saturated loop most output
-     * therefore waits long enough to share the write of its session's next answer.
+     * A poll without spare time makes as many writes as the square of the oldest one's lateness in this unit. On a
+     * saturated loop most output therefore waits long enough to share the write of its session's next answer.
      */
     private static final double LATENESS_UNIT_NANOS = (double) TimeUnit.MILLISECONDS.toNanos(32);
 

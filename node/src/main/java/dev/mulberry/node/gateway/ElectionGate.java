@@ -3,9 +3,9 @@ package dev.mulberry.node.gateway;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Orders a gateway loop's replays after a node has failed. That node's sessions all resume at once, on every shard, and their
- * replays would slow what all sessions wait for: the elections of the node's shards, and then those shards' first replays. See
- * journal/decisions/failure-detection.md.
+ * Orders a gateway loop's replays after a node has failed. That node's sessions all resume at once, on every shard, and
+ * their replays would slow what all sessions wait for: the elections of the node's shards, and then those shards' first
+ * replays. See journal/decisions/failure-detection.md.
  */
 final class ElectionGate {
     /** The longest wait for each of the two phases. */

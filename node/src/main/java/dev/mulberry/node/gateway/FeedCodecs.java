@@ -10,7 +10,10 @@ import dev.mulberry.protocol.ConfirmationEncoder;
 import dev.mulberry.protocol.StreamPositionsEncoder;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** The flyweights that all channels of a gateway loop share, so that they stay in the processor's cache. None keeps state between messages. */
+/**
+ * The flyweights that all channels of a gateway loop share, so that they stay in the processor's cache. None keeps
+ * state between messages.
+ */
 final class FeedCodecs {
     final RequestBatchEncoder requestBatch = new RequestBatchEncoder();
     final CommandEncoder command = new CommandEncoder();

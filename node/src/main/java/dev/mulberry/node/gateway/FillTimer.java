@@ -7,8 +7,8 @@ import dev.mulberry.protocol.LogPosition;
 /**
  * Times the orders that fill at once, from their arrival at this gateway loop to their fill report.
  *
- * <p>A fill event does not name its command, which completes at the end of the same feed batch. A direct-mapped table of
- * the latest fills joins the two without a search. A collision within one batch loses a sample.
+ * <p>A fill event does not name its command, which completes at the end of the same feed batch. A direct-mapped table
+ * of the latest fills joins the two without a search. A collision within one batch loses a sample.
  */
 final class FillTimer {
     private static final int SLOT_BITS = 11;

@@ -131,8 +131,9 @@ final class GatewayContext {
     }
 
     /**
-     * Keeps the compiler from removing the loads that gave {@code value}. Java has no prefetch instruction, but adjacent independent loads
-     * overlap their cache misses, which a request would otherwise wait for one after another.
+     * Keeps the compiler from removing the loads that gave {@code value}. Java has no prefetch instruction, but
+     * adjacent independent loads overlap their cache misses, which a request would otherwise wait for one after
+     * another.
      */
     void keepLoadedValue(long value) {
         prefetchSink += value;

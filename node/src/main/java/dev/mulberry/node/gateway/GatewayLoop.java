@@ -191,7 +191,10 @@ public final class GatewayLoop implements ClientAcceptor {
         }
     }
 
-    /** If leaders on every node answer, a shard's silence is not this node's fault, and moving its sessions only adds load. */
+    /**
+     * If leaders on every node answer, a shard's silence is not this node's fault, and moving its sessions only adds
+     * load.
+     */
     private boolean reachesOnlySomeNodes() {
         long reachedCount = channels.stream()
                 .filter(ShardChannel::isEstablished)

@@ -13,8 +13,8 @@ import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Echoes the heartbeats of one loop's sessions. An echo would keep a client waiting at a node that is partitioned from its site,
- * so a session gets it only once another node has answered. Without it, the client moves.
+ * Echoes the heartbeats of one loop's sessions. An echo would keep a client waiting at a node that is partitioned from
+ * its site, so a session gets it only once another node has answered. Without it, the client moves.
  *
  * <p>A session without unanswered requests gets its echo late in any case, so that it stays if no other node is better.
  */

@@ -4,8 +4,8 @@ import dev.mulberry.protocol.EarlierCopy;
 import java.util.ArrayDeque;
 
 /**
- * The refusals that would state that no earlier copy of their request has run. The event of such a copy may still be on its way from the
- * leader, so each waits until the leader has answered a batch that was sent after the request arrived.
+ * The refusals that would state that no earlier copy of their request has run. The event of such a copy may still be on
+ * its way from the leader, so each waits until the leader has answered a batch that was sent after the request arrived.
  */
 final class HeldRefusals {
     private static final int MAX_COUNT = 32 * 1024;
@@ -39,7 +39,9 @@ final class HeldRefusals {
         refusals.add(new Refusal(session, requestId, rejection, batchSequence, expiryNanos));
     }
 
-    /** Call once the feed has delivered all that the leader had logged when it received the batch {@code batchSequence}. */
+    /**
+     * Call once the feed has delivered all that the leader had logged when it received the batch {@code batchSequence}.
+     */
     void onBatchAnswered(long batchSequence) {
         while (!refusals.isEmpty() && refusals.element().batchSequence() <= batchSequence) {
             sendOldest(/* feedIsCurrent= */ true);

@@ -13,7 +13,10 @@ final class InstrumentValidator {
 
     private InstrumentValidator() {}
 
-    /** The {@code price} or {@code quantity} of an amend may be {@link Protocol#UNCHANGED}. Its home then checks the value. */
+    /**
+     * The {@code price} or {@code quantity} of an amend may be {@link Protocol#UNCHANGED}. Its home then checks the
+     * value.
+     */
     static @Nullable Rejection checkTerms(ReferenceData data, int instrumentId, long price, long quantity) {
         if (data.isDelisted(instrumentId)) {
             return DELISTED;

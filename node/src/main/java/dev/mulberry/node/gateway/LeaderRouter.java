@@ -25,8 +25,9 @@ import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Carries one loop's messages to the shards' leaders: directly or, while a leader does not answer, through a gateway loop of a node
- * that reaches it. That <em>proxy</em> sends them from an unused address of its own, so the leader sees just one more gateway.
+ * Carries one loop's messages to the shards' leaders: directly or, while a leader does not answer, through a gateway
+ * loop of a node that reaches it. That <em>proxy</em> sends them from an unused address of its own, so the leader sees
+ * just one more gateway.
  */
 final class LeaderRouter {
     /** Twice the keepalive interval, and longer than an election. */
@@ -49,7 +50,10 @@ final class LeaderRouter {
     private final int[] proxyAddressesByShard;
     private final long[] answerNanosByShard;
 
-    /** The loops for which this one is a proxy. Element {@code n} uses the address {@code n + 1} loop counts above this loop's. */
+    /**
+     * The loops for which this one is a proxy. Element {@code n} uses the address {@code n + 1} loop counts above this
+     * loop's.
+     */
     private final List<Integer> proxiedAddresses = new ArrayList<>();
 
     private long nextRequestNanos;
@@ -143,7 +147,10 @@ final class LeaderRouter {
         }
     }
 
-    /** Asks every peer for a route to a silent leader, and tests the direct route to a proxied one. Returns the next deadline. */
+    /**
+     * Asks every peer for a route to a silent leader, and tests the direct route to a proxied one. Returns the next
+     * deadline.
+     */
     long poll(long nowNanos, List<ShardChannel> channels) {
         if (nowNanos >= nextRequestNanos) {
             nextRequestNanos = Loop.computeNextTick(nowNanos, REQUEST_INTERVAL_NANOS);

@@ -6,7 +6,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts one {@link ClientResource} on one gateway loop, for each account and for all together. */
 final class MemoryLimit {
-    /** An account that uses at most this part of its limit may take the loop to twice its limit, so others cannot lock it out. */
+    /**
+     * An account that uses at most this part of its limit may take the loop to twice its limit, so others cannot lock
+     * it out.
+     */
     private static final int LIGHT_USE_DIVISOR = 256;
 
     private final int resourceIndex;
@@ -68,8 +71,8 @@ final class MemoryLimit {
     }
 
     /**
-     * Returns whether the account or the loop is above its limit divided by {@code divisor}, and {@code connectionUnits} is more
-     * than one connection's equal share of that.
+     * Returns whether the account or the loop is above its limit divided by {@code divisor}, and
+     * {@code connectionUnits} is more than one connection's equal share of that.
      */
     boolean isShareExceeded(AccountUsage account, long connectionUnits, MemoryLimit connections, int divisor) {
         return Math.min(getUsedUnits(account), connectionUnits * connections.getUsedUnits(account)) * divisor

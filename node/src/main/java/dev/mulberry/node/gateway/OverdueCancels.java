@@ -5,11 +5,12 @@ import java.util.HashSet;
 import java.util.Set;
 
 /**
- * Decides, in one scan of a shard's queue from its oldest command, what happens to the cancels that have waited too long.
+ * Decides, in one scan of a shard's queue from its oldest command, what happens to the cancels that have waited too
+ * long.
  *
- * <p>A loop may reach other leaders but not this shard's. Another node may reach it, and the other shards' answers keep a client
- * from moving there by itself, so the session is logged out. Its cancel stays. A session that comes back with the same cancel
- * has found no leader elsewhere either, and is left to wait.
+ * <p>A loop may reach other leaders but not this shard's. Another node may reach it, and the other shards' answers keep
+ * a client from moving there by itself, so the session is logged out. Its cancel stays. A session that comes back with
+ * the same cancel has found no leader elsewhere either, and is left to wait.
  */
 final class OverdueCancels {
     private static final String LOGOUT_DETAIL =
@@ -34,7 +35,10 @@ final class OverdueCancels {
         return reviewedCount;
     }
 
-    /** Returns false for a closed session's copy of a cancel that is already kept, which would only hold that session in memory. */
+    /**
+     * Returns false for a closed session's copy of a cancel that is already kept, which would only hold that session in
+     * memory.
+     */
     boolean reviewCancel(PendingCommand cancel) {
         reviewedCount++;
         Session session = cancel.getSession();

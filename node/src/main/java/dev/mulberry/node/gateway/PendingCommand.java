@@ -22,7 +22,10 @@ final class PendingCommand {
         /** Whether only its withdrawals have arrived. It gets no answer meanwhile. */
         boolean awaitsRequest;
 
-        /** Whether the client may be resending a mass cancel that it has had no answer to, or has marked this copy as a repeat. */
+        /**
+         * Whether the client may be resending a mass cancel that it has had no answer to, or has marked this copy as a
+         * repeat.
+         */
         boolean mayBeResend;
 
         /** The shards that have not reported this copy's id as already used. */
@@ -62,7 +65,10 @@ final class PendingCommand {
     /** The one request that this part of a mass cancel ends, or {@link #NO_TARGET}. */
     long withdrawnRequestId;
 
-    /** The operator's rule that it breaks. An earlier copy may have run before that rule, so the leader looks it up first. */
+    /**
+     * The operator's rule that it breaks. An earlier copy may have run before that rule, so the leader looks it up
+     * first.
+     */
     @Nullable
     Rejection ruleRejection;
 
@@ -85,7 +91,10 @@ final class PendingCommand {
         }
     }
 
-    /** Counts the command against its account's window and returns true, unless the window has {@code windowSize} commands. */
+    /**
+     * Counts the command against its account's window and returns true, unless the window has {@code windowSize}
+     * commands.
+     */
     boolean tryEnterWindow(int windowSize) {
         setInWindow(getSession().getUsage().windowCommandCount < windowSize);
         return inWindow;

@@ -334,7 +334,9 @@ final class QueryHandler {
         rows.resetCountToIndex();
     }
 
-    /** Copies only the fields that this release knows, because a query counts as one unit of memory whatever its length. */
+    /**
+     * Copies only the fields that this release knows, because a query counts as one unit of memory whatever its length.
+     */
     private static FrameWriter copyFrame(MessageDecoderFlyweight query) {
         MessageHeaderDecoder header = new MessageHeaderDecoder().wrap(query.buffer(), 0);
         int blockLength = Math.min(header.blockLength(), query.sbeBlockLength());

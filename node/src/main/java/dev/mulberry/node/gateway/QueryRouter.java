@@ -109,7 +109,10 @@ final class QueryRouter {
         return stepsById.isEmpty() ? Loop.NO_DEADLINE : nextCheckNanos;
     }
 
-    /** Gives the slot to the account's oldest waiting step. Otherwise the next step of the same query would always take it. */
+    /**
+     * Gives the slot to the account's oldest waiting step. Otherwise the next step of the same query would always take
+     * it.
+     */
     private void endStep(Step step) {
         int accountId = step.query.accountId;
         if (!step.counted || sentStepCountsByAccountId.getAndDecrement(accountId) < MAX_SENT_STEPS_PER_ACCOUNT) {

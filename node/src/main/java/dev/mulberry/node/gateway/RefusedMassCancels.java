@@ -3,8 +3,8 @@ package dev.mulberry.node.gateway;
 import org.agrona.collections.LongHashSet;
 
 /**
- * The mass cancels of one session that one shard has refused, and that the client has yet to retry. A retry ends whatever the
- * shard has accepted until then, so the session's postings and orders must not overtake it.
+ * The mass cancels of one session that one shard has refused, and that the client has yet to retry. A retry ends
+ * whatever the shard has accepted until then, so the session's postings and orders must not overtake it.
  */
 final class RefusedMassCancels {
     /** A client that sends no retry within this time of the last refusal has abandoned its mass cancels. */

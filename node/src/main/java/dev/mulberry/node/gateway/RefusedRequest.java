@@ -22,9 +22,14 @@ import java.nio.ByteBuffer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Adds the arguments of a refused request to its record, from the client's message or from the command that replaced it. */
+/**
+ * Adds the arguments of a refused request to its record, from the client's message or from the command that replaced
+ * it.
+ */
 record RefusedRequest(ReferenceData referenceData, AccessRecord record) {
-    /** Adds nothing unless {@code frame} is the request {@code requestId}. Its handler has checked the frame's length. */
+    /**
+     * Adds nothing unless {@code frame} is the request {@code requestId}. Its handler has checked the frame's length.
+     */
     void describeMessage(Frame frame, long requestId) {
         switch (frame.getTemplateId()) {
             case OrderDecoder.TEMPLATE_ID -> {

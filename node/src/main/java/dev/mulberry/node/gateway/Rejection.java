@@ -28,7 +28,9 @@ final class Rejection {
         return new Rejection(Reason.UNKNOWN_INSTRUMENT, "no instrument has id " + instrumentId);
     }
 
-    /** Returns this rejection, which says that {@code data} lacks a name, or a transient one if the node may be behind. */
+    /**
+     * Returns this rejection, which says that {@code data} lacks a name, or a transient one if the node may be behind.
+     */
     Rejection replaceIfStale(NodeContext node, ReferenceData data) {
         return node.isReferenceDataCurrent(data) ? this : STALE_REFERENCE_DATA;
     }

@@ -15,11 +15,11 @@ import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
 /**
- * Delivers one shard's replay pages to the streams that asked for them. A small page is delivered at once. A larger one is copied, and
- * delivered by background jobs, so that the live events behind it do not wait.
+ * Delivers one shard's replay pages to the streams that asked for them. A small page is delivered at once. A larger one
+ * is copied, and delivered by background jobs, so that the live events behind it do not wait.
  *
- * <p>The streams of such a page miss those live events. So even the last page of a replay leaves them replaying, and they ask for
- * another, which is smaller.
+ * <p>The streams of such a page miss those live events. So even the last page of a replay leaves them replaying, and
+ * they ask for another, which is smaller.
  */
 final class ReplayPageHandler {
     /** The most events of a page that is delivered at once, and of one job. */
@@ -54,7 +54,8 @@ final class ReplayPageHandler {
     /**
      * Handles the page at which {@code reader} is, and moves past it.
      *
-     * @param isRecovering whether the subscription is new, so that a page of many sessions holds up all of the shard's answers
+     * @param isRecovering whether the subscription is new, so that a page of many sessions holds up all of the shard's
+     *     answers
      */
     void onReplayPage(BatchReader reader, boolean isRecovering) {
         Delivery delivery = new Delivery(reader);
@@ -82,7 +83,9 @@ final class ReplayPageHandler {
         return maxCount <= MAX_DEFERRED_LAST_PAGE_COUNT;
     }
 
-    /** Returns whether the leader has named the present too late. The stream then asks again, for its start timestamp. */
+    /**
+     * Returns whether the leader has named the present too late. The stream then asks again, for its start timestamp.
+     */
     private boolean isLateStart(Session session) {
         return session.isStreamStarting(shardId) && !session.startsAtTimestamp(shardId) && !session.mayStartAtPresent();
     }

@@ -122,7 +122,10 @@ final class ReplayScheduler {
         return group;
     }
 
-    /** Returns the stream's lag on a logarithmic scale. Streams without any, which only lost their leader, are a group of their own. */
+    /**
+     * Returns the stream's lag on a logarithmic scale. Streams without any, which only lost their leader, are a group
+     * of their own.
+     */
     private long getGroupKey(Session session) {
         if (session.startsAtTimestamp(shardId)) {
             return STARTING_GROUP - 1 - session.getStartTimestamp() / START_INTERVAL_NANOS;

@@ -13,16 +13,19 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One session's progress through the events of each shard. A stream is <em>starting</em> until the leader has named its start, then
- * <em>replaying</em> while it waits for replay pages and ignores live events, and <em>live</em> once it has had every event up to the
- * later of its delivered positions and the feed's cursor.
+ * One session's progress through the events of each shard. A stream is <em>starting</em> until the leader has named its
+ * start, then <em>replaying</em> while it waits for replay pages and ignores live events, and <em>live</em> once it has
+ * had every event up to the later of its delivered positions and the feed's cursor.
  *
- * <p>A session is out of the processor's cache when its next message comes, so each object on the way to a field costs a cache miss.
- * This is therefore the superclass of {@link Session}, and a stream is one bit of each mask and two rows of one array. See
- * journal/measurements/gateway-cost.md.
+ * <p>A session is out of the processor's cache when its next message comes, so each object on the way to a field costs
+ * a cache miss. This is therefore the superclass of {@link Session}, and a stream is one bit of each mask and two rows
+ * of one array. See journal/measurements/gateway-cost.md.
  */
 abstract class ReportStreams {
-    /** The row that a report touches: the delivered position of each origin, and the account's highest request id in the shard. */
+    /**
+     * The row that a report touches: the delivered position of each origin, and the account's highest request id in the
+     * shard.
+     */
     private static final int ROW_LENGTH = Protocol.MAX_SITE_COUNT + 1;
 
     private static final int HIGHEST_REQUEST_ID = Protocol.MAX_SITE_COUNT;
@@ -166,12 +169,17 @@ abstract class ReportStreams {
         rows[index] = Math.min(rows[index], deadlineNanos);
     }
 
-    /** Counts a page that could have made the stream live but was too large, and returns the count of the current replay. */
+    /**
+     * Counts a page that could have made the stream live but was too large, and returns the count of the current
+     * replay.
+     */
     final long incrementDeferredLastPageCount(int shardId) {
         return ++rows[getSecondRow(shardId) + DEFERRED_LAST_PAGE_COUNT];
     }
 
-    /** Records a confirmed position of this site's log, and returns false if the previous call had the same arguments. */
+    /**
+     * Records a confirmed position of this site's log, and returns false if the previous call had the same arguments.
+     */
     final boolean recordConfirmation(int shardId, long position) {
         boolean isNew = shardId != lastConfirmedShardId || position != lastConfirmedPosition;
         lastConfirmedShardId = (byte) shardId;
@@ -212,7 +220,10 @@ abstract class ReportStreams {
         watchedRequestIdsByShard.computeIfAbsent(shardId, _ -> new TreeSet<>()).add(requestId);
     }
 
-    /** Ends the watch of {@code requestId}, and returns what the feed has shown of it. Events with higher ids do not count. */
+    /**
+     * Ends the watch of {@code requestId}, and returns what the feed has shown of it. Events with higher ids do not
+     * count.
+     */
     final EarlierCopy unwatchRequestId(int shardId, long requestId) {
         NavigableSet<Long> watchedIds = findWatchedRequestIds(shardId);
         return watchedIds != null && watchedIds.remove(requestId) && hasHighestRequestId(shardId)
@@ -220,7 +231,9 @@ abstract class ReportStreams {
                 : EarlierCopy.NOT_CHECKED;
     }
 
-    /** Returns what the events that this gateway has received show of an earlier copy of the request {@code requestId}. */
+    /**
+     * Returns what the events that this gateway has received show of an earlier copy of the request {@code requestId}.
+     */
     final EarlierCopy checkEarlierCopy(int shardId, long requestId) {
         return hasHighestRequestId(shardId) && requestId > rows[shardId * ROW_LENGTH + HIGHEST_REQUEST_ID]
                 ? EarlierCopy.NONE

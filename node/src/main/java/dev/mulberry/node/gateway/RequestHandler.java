@@ -249,8 +249,8 @@ final class RequestHandler {
     }
 
     /**
-     * Refuses a request for overload, and returns whether it did. This comes before validation and encoding, because at three
-     * times its capacity a loop refuses two requests for each that it serves.
+     * Refuses a request for overload, and returns whether it did. This comes before validation and encoding, because at
+     * three times its capacity a loop refuses two requests for each that it serves.
      */
     private boolean shedRequest(
             Session session, long requestId, boolean checksEarlierCopy, int shardId, boolean isPost) {

@@ -25,8 +25,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state of one client connection. Output accumulates and is written at most once per poll. Closing takes
- * effect at the end of the poll, so any code may close a session while it iterates over sessions.
+ * The state of one client connection. Output accumulates and is written at most once per poll. Closing takes effect at
+ * the end of the poll, so any code may close a session while it iterates over sessions.
  */
 final class Session extends ReportStreams {
 
@@ -172,8 +172,8 @@ final class Session extends ReportStreams {
 
     /**
      * Returns whether requests queue in the socket, because this loop lacks the time for them. A cancel cannot overtake
-     * there, so the queue must be emptied by refusals, which cost a fraction of an answered order. If even
-     * refusals cannot empty it, they end, because the loop would otherwise fill nothing.
+     * there, so the queue must be emptied by refusals, which cost a fraction of an answered order. If even refusals
+     * cannot empty it, they end, because the loop would otherwise fill nothing.
      */
     boolean isInputBacklogged() {
         long backlogNanos = lastReceiveNanos - inputBacklogSinceNanos;
@@ -389,7 +389,10 @@ final class Session extends ReportStreams {
         closeIfOverflowing();
     }
 
-    /** Updates the memory limits with this session's buffers, and closes it if it holds more than its share of a full limit. */
+    /**
+     * Updates the memory limits with this session's buffers, and closes it if it holds more than its share of a full
+     * limit.
+     */
     void closeIfOverflowing() {
         if (closed
                 || account == null

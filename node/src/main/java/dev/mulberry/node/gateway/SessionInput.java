@@ -14,10 +14,10 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Splits one connection's input into messages, within the loop's work budget. Once an account's input has used its rows for a poll,
- * the rest waits its turn in the {@link FairScheduler} and the socket is not read, so TCP slows the sender. Nothing is refused or
- * reordered. Input also waits while the account is at its limit of unanswered requests: a refused withdrawal would let its
- * target outlive the mass cancel behind it.
+ * Splits one connection's input into messages, within the loop's work budget. Once an account's input has used its rows
+ * for a poll, the rest waits its turn in the {@link FairScheduler} and the socket is not read, so TCP slows the sender.
+ * Nothing is refused or reordered. Input also waits while the account is at its limit of unanswered requests: a refused
+ * withdrawal would let its target outlive the mass cancel behind it.
  */
 final class SessionInput implements ClientConnectionListener, FrameReader.Handler {
     /** What an account may spend between two polls before its input waits: about 500 requests. */

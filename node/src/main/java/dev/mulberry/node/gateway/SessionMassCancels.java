@@ -6,8 +6,8 @@ import dev.mulberry.protocol.RequestIdOrder;
 import java.util.LinkedHashMap;
 
 /**
- * Finds the requests that a connection's mass cancels overtake. A shard's mass cancel covers only what has reached it, so each
- * earlier request that was held, refused or sent late has to be withdrawn by name.
+ * Finds the requests that a connection's mass cancels overtake. A shard's mass cancel covers only what has reached it,
+ * so each earlier request that was held, refused or sent late has to be withdrawn by name.
  */
 final class SessionMassCancels {
     static final long NOT_COVERED = 0;
@@ -37,7 +37,10 @@ final class SessionMassCancels {
     private int[] refusedInstrumentIds = new int[0];
     private int nextRefusalIndex;
 
-    /** Returns the progress of the next copy of {@code massCancelId}, whose withdrawals precede it. That copy counts as one command. */
+    /**
+     * Returns the progress of the next copy of {@code massCancelId}, whose withdrawals precede it. That copy counts as
+     * one command.
+     */
     MassCancelProgress prepareCopy(long massCancelId) {
         MassCancelProgress progress = preparedById.get(massCancelId);
         if (progress == null) {
@@ -66,7 +69,10 @@ final class SessionMassCancels {
         return progress;
     }
 
-    /** Returns the progress for a withdrawal on behalf of {@code massCancelId}. A copy that is still unanswered then waits for it. */
+    /**
+     * Returns the progress for a withdrawal on behalf of {@code massCancelId}. A copy that is still unanswered then
+     * waits for it.
+     */
     MassCancelProgress addWithdrawal(long massCancelId) {
         MassCancelProgress progress = preparedById.getOrDefault(massCancelId, unansweredById.get(massCancelId));
         if (progress == null) {
@@ -90,7 +96,10 @@ final class SessionMassCancels {
         nextRefusalIndex = (nextRefusalIndex + 1) % MAX_REFUSAL_COUNT;
     }
 
-    /** Records a mass cancel, and passes to {@code consumer} the refused requests that it covers, which the client may retry. */
+    /**
+     * Records a mass cancel, and passes to {@code consumer} the refused requests that it covers, which the client may
+     * retry.
+     */
     void recordMassCancel(long massCancelId, int instrumentId, RequestConsumer consumer) {
         highestMassCancelId = Math.max(highestMassCancelId, massCancelId);
         if (!RequestIdOrder.isEarlier(

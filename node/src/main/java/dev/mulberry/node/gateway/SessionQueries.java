@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs a few query steps of each session at a time, so that no session can flood the leaders or its own output.
  *
- * <p>A query releases its slot after each step, and new and unfinished queries take turns. A short query therefore never waits
- * for the end of a long search through history, nor the search for a stream of short queries.
+ * <p>A query releases its slot after each step, and new and unfinished queries take turns. A short query therefore
+ * never waits for the end of a long search through history, nor the search for a stream of short queries.
  */
 final class SessionQueries implements CommandQueue.DuplicateListener {
     private static final int MAX_RUNNING_COUNT = 16;
@@ -134,7 +134,10 @@ final class SessionQueries implements CommandQueue.DuplicateListener {
         final PendingQuery query;
         final Consumer<Rejection> failureHandler;
 
-        /** A request that is known to have run waits for its answer. A client retries a cancel itself, perhaps at a better node. */
+        /**
+         * A request that is known to have run waits for its answer. A client retries a cancel itself, perhaps at a
+         * better node.
+         */
         boolean retriesAfterTimeout;
 
         Call(Session session, PendingQuery query, Consumer<Rejection> failureHandler) {

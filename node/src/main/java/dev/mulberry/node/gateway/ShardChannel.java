@@ -68,7 +68,10 @@ final class ShardChannel {
 
     private boolean isReplayJobQueued;
 
-    /** Until then, every session may be waiting for its replay in a new subscription, so those replays are not background work. */
+    /**
+     * Until then, every session may be waiting for its replay in a new subscription, so those replays are not
+     * background work.
+     */
     private long recoveryEndNanos;
 
     private int leaderNodeId = NodeId.NONE;

@@ -21,7 +21,10 @@ final class ShardProgress {
     private static final long[] NO_CUTOFFS = {};
 
     private final Cursor cursor = new Cursor();
-    /** By incarnation and origin, the last position of a closed log. Usually the shared empty array, which is in the processor's cache. */
+    /**
+     * By incarnation and origin, the last position of a closed log. Usually the shared empty array, which is in the
+     * processor's cache.
+     */
     private long[] cutoffs = NO_CUTOFFS;
 
     private final int shardId;

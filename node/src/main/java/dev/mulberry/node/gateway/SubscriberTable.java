@@ -7,9 +7,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sessions of one gateway loop that receive each account's reports, oldest first. Drop copies are listed under {@link
- * ReportWriter#ALL_ACCOUNTS}. Every event is looked up here, so the lists are linked through {@link Session#nextSubscriber}: each
- * object on the way to a session would be a cache miss.
+ * The sessions of one gateway loop that receive each account's reports, oldest first. Drop copies are listed under
+ * {@link ReportWriter#ALL_ACCOUNTS}. Every event is looked up here, so the lists are linked through
+ * {@link Session#nextSubscriber}: each object on the way to a session would be a cache miss.
  */
 final class SubscriberTable {
     /** Bounded by the number of accounts, whose ids are dense. */

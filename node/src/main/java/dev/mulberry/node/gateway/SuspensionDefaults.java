@@ -12,7 +12,10 @@ final class SuspensionDefaults {
 
     private SuspensionDefaults() {}
 
-    /** Returns the shorter of the account's timeout and that which {@code disconnectTimeoutMillis} implies, or 0 for none. */
+    /**
+     * Returns the shorter of the account's timeout and that which {@code disconnectTimeoutMillis} implies, or 0 for
+     * none.
+     */
     static int selectTimeoutMillis(Account account, int disconnectTimeoutMillis) {
         if (disconnectTimeoutMillis == 0) {
             return account.suspendAfterMillis();

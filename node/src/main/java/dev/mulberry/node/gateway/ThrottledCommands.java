@@ -7,15 +7,18 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
- * One shard's commands of the accounts that have used their <em>window</em>, which is the number of commands that an account may
- * have on their way from one gateway loop, over all shards. The queue of an account that sends too much thus forms here, and not
- * in front of other accounts at the leaders. An account's commands for one shard stay in order.
+ * One shard's commands of the accounts that have used their <em>window</em>, which is the number of commands that an
+ * account may have on their way from one gateway loop, over all shards. The queue of an account that sends too much
+ * thus forms here, and not in front of other accounts at the leaders. An account's commands for one shard stay in
+ * order.
  */
 final class ThrottledCommands {
     /** About three milliseconds of a shard loop. */
     static final int WINDOW_SIZE = 1024;
 
-    /** What an account sends to each shard per round trip in any case, so that a stalled shard cannot block the others. */
+    /**
+     * What an account sends to each shard per round trip in any case, so that a stalled shard cannot block the others.
+     */
     static final int MIN_BATCH_SIZE = 8;
 
     private static final class Backlog {
@@ -45,7 +48,10 @@ final class ThrottledCommands {
         return commandCount;
     }
 
-    /** Returns how many of these commands will be sent before a new one of {@code account}, if the accounts progress equally. */
+    /**
+     * Returns how many of these commands will be sent before a new one of {@code account}, if the accounts progress
+     * equally.
+     */
     int countCommandsAhead(AccountUsage account) {
         Backlog backlog = commandCount == 0 ? null : backlogs.get(account);
         return backlog == null ? 0 : Math.min(commandCount, backlog.commands.size() * backlogs.size());

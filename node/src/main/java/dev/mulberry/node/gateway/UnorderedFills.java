@@ -9,9 +9,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.ObjLongConsumer;
 
 /**
- * The streams that wait for confirmations in one origin log, of which only the newest fill is known. Each is told as soon as that
- * fill is confirmed. Progress short of it is passed on at a limited rate, because after a long partition every session is here,
- * and the confirmed position advances hundreds of times per second.
+ * The streams that wait for confirmations in one origin log, of which only the newest fill is known. Each is told as
+ * soon as that fill is confirmed. Progress short of it is passed on at a limited rate, because after a long partition
+ * every session is here, and the confirmed position advances hundreds of times per second.
  */
 final class UnorderedFills {
     /** Up to this many streams hear of every advance. */

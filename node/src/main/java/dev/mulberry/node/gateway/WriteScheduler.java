@@ -10,25 +10,31 @@ import java.util.function.Consumer;
  * Decides when each session's output is written. With a connection per account, writes are the largest cost of an
  * order.
  *
- * <p>Answers are written at the end of the poll, traders' first. Confirmations and other sites' fills have already spent
- * tens of milliseconds on the WAN, so they are deferred behind them. So is a local fill of a dealer who has just been
- * written to. A dealer's deferred output also waits a few milliseconds, because more is likely to follow and share the
- * write.
+ * <p>Answers are written at the end of the poll, traders' first. Confirmations and other sites' fills have already
+ * spent tens of milliseconds on the WAN, so they are deferred behind them. So is a local fill of a dealer who has just
+ * been written to. A dealer's deferred output also waits a few milliseconds, because more is likely to follow and share
+ * the write.
  */
 final class WriteScheduler {
     static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
-    /** On a busy node, a confirmation waits this long for its trader's next answer. That saves a quarter of all packets. */
+    /**
+     * On a busy node, a confirmation waits this long for its trader's next answer. That saves a quarter of all packets.
+     */
     private static final long MAX_EXTRA_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
     private static final long MAX_EXTRA_DEALER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    /** A wake-up costs as much as two writes, so a deferred write waits this much longer for an iteration that input causes. */
+    /**
+     * A wake-up costs as much as two writes, so a deferred write waits this much longer for an iteration that input
+     * causes.
+     */
     private static final long TIMER_SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /**
-     * A loop looks busy long before it lacks time, because short iterations are inefficient. So confirmations wait only above this rate, and
-     * for their full delay at one and a half times it. See journal/decisions/confirmation-delay.md.
+     * A loop looks busy long before it lacks time, because short iterations are inefficient. So confirmations wait only
+     * above this rate, and for their full delay at one and a half times it. See
+     * journal/decisions/confirmation-delay.md.
      */
     static final int MIN_DEFERRING_READS_PER_SECOND = 10_000;
 

@@ -9,8 +9,9 @@ import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2IntCounterMap;
 
 /**
- * Keeps one account from filling the disk space that is reserved for cancels. A cancel that stops a posting or an order is always
- * admitted, and nothing can add those meanwhile. Other cancels also log events, so each account gets a fixed number of them.
+ * Keeps one account from filling the disk space that is reserved for cancels. A cancel that stops a posting or an order
+ * is always admitted, and nothing can add those meanwhile. Other cancels also log events, so each account gets a fixed
+ * number of them.
  */
 public final class DiskReserveGuard {
     /** Per account and shard, once for cancels that stop nothing and once for mass cancels. */
@@ -51,7 +52,10 @@ public final class DiskReserveGuard {
         };
     }
 
-    /** Returns whether another site's mass cancel may be proposed. While imports are paused, only its targets bound their number. */
+    /**
+     * Returns whether another site's mass cancel may be proposed. While imports are paused, only its targets bound
+     * their number.
+     */
     public boolean admitEarlyMassCancel(int accountId, int instrumentId) {
         if (!shard.getNodeContext().getDisk().isShardImportPaused(shard.getShardId())) {
             return true;

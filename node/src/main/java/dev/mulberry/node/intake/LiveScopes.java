@@ -9,8 +9,8 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
 
 /**
- * Exempts from a limit the mass cancels that stop something. Between two calls of {@link #clear}, an account's rows are scanned once and
- * each of its scopes is exempt once, so a flood costs neither more scans nor more storage.
+ * Exempts from a limit the mass cancels that stop something. Between two calls of {@link #clear}, an account's rows are
+ * scanned once and each of its scopes is exempt once, so a flood costs neither more scans nor more storage.
  */
 final class LiveScopes {
     private final Int2ObjectHashMap<IntHashSet> instrumentIdsByAccount = new Int2ObjectHashMap<>();

@@ -16,8 +16,8 @@ import org.agrona.DirectBuffer;
 /**
  * Checks a client's command against the node's {@link EngineMemoryBudget} before a leader proposes it.
  *
- * <p>Few orders, amends and cancels take a row for long, so an account at its limit may send them while their table is small.
- * A cancel that stops something is always admitted, because its target bounds it.
+ * <p>Few orders, amends and cancels take a row for long, so an account at its limit may send them while their table is
+ * small. A cancel that stops something is always admitted, because its target bounds it.
  */
 public final class MemoryGuard {
     /** Other cancels may exceed the limit by this fraction: their target may be in flight, or wait at another site. */
@@ -103,7 +103,10 @@ public final class MemoryGuard {
                 : checkCancelRows(engine, accountId, budget.getRowLimit() / WITHDRAWAL_ALLOWANCE_DIVISOR);
     }
 
-    /** The targets of a deferred mass cancel stay live, so a scope is exempt again only once the shard has logged its deferred cancels. */
+    /**
+     * The targets of a deferred mass cancel stay live, so a scope is exempt again only once the shard has logged its
+     * deferred cancels.
+     */
     private Verdict checkMassCancel(ShardEngine engine, int accountId, DirectBuffer command) {
         RowPool deferredCancels = engine.getMemory().deferredCancels();
         long lastIndex = engine.getLastIndex(engine.getSettings().site());

@@ -3,8 +3,8 @@ package dev.mulberry.node.intake;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
- * The accounts of one subscription with a refused mass cancel whose refusal the gateway has yet to process. Their postings and
- * orders in transit must be refused too, because the retry of that mass cancel would end them.
+ * The accounts of one subscription with a refused mass cancel whose refusal the gateway has yet to process. Their
+ * postings and orders in transit must be refused too, because the retry of that mass cancel would end them.
  */
 public final class UnacknowledgedRefusals {
     private static final long NO_COMMAND = -1;

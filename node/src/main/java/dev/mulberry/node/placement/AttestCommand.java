@@ -19,10 +19,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Ends the wait of a node's restarted replicas on an operator's statement that its disk is no old copy. The arguments are
- * the node, and what to do with replicas that have lost their logs: {@code true} attests them too, {@link #SKIP_LOST_LOGS}
- * leaves them waiting, and {@code false} refuses the command. It needs no leader, and covers only the replicas that wait
- * right now.
+ * Ends the wait of a node's restarted replicas on an operator's statement that its disk is no old copy. The arguments
+ * are the node, and what to do with replicas that have lost their logs: {@code true} attests them too,
+ * {@link #SKIP_LOST_LOGS} leaves them waiting, and {@code false} refuses the command. It needs no leader, and covers
+ * only the replicas that wait right now.
  */
 public final class AttestCommand implements OperatorCommand {
     public static final String NAME = "node.attest";

@@ -11,12 +11,18 @@ final class LoadEstimator {
     /** Long enough to ignore the noise of a steady load. */
     private static final double SMOOTHING_SECONDS = 5;
 
-    /** A sample above this many times the estimate is no noise. It counts at once, so a hot shard gets room early in an open. */
+    /**
+     * A sample above this many times the estimate is no noise. It counts at once, so a hot shard gets room early in an
+     * open.
+     */
     private static final double SURGE_FACTOR = 4;
 
     private static final double SURGE_SMOOTHING_SECONDS = 0.5;
 
-    /** A shard whose demand moves between the sites every few seconds keeps its room, instead of causing transfers each time. */
+    /**
+     * A shard whose demand moves between the sites every few seconds keeps its room, instead of causing transfers each
+     * time.
+     */
     private static final double DECAY_SECONDS = 60;
 
     /** Moving a replica copies its history. An open must not start that at once, nor a pause in trading reverse it. */

@@ -18,7 +18,10 @@ final class LoadTable {
     /** In average groups. A fraction of a node's load could exceed the whole load of one of its loops. */
     private static final double MAX_LOOP_MARGIN_GROUP_COUNT = 2.5;
 
-    /** The excess, in mean node loads, at which a node gives up leaderships of all its loops. From half of that it gains none. */
+    /**
+     * The excess, in mean node loads, at which a node gives up leaderships of all its loops. From half of that it gains
+     * none.
+     */
     private static final double OVERLOAD_TOLERANCE = 2;
 
     private final SiteView site;
@@ -48,12 +51,12 @@ final class LoadTable {
     }
 
     /**
-     * Picks the move across the widest difference in load, among those that are worthwhile: the difference must exceed the
-     * group's own load by {@code tolerance} times the mean load of a node. Every such move lowers the sum of the squared
-     * loads, so balancing ends, and noise below the tolerance cannot reverse one.
+     * Picks the move across the widest difference in load, among those that are worthwhile: the difference must exceed
+     * the group's own load by {@code tolerance} times the mean load of a node. Every such move lowers the sum of the
+     * squared loads, so balancing ends, and noise below the tolerance cannot reverse one.
      *
-     * <p>A hot shard rarely qualifies, and is picked last. It gets room because the other shards leave, starting with those
-     * that share its loop.
+     * <p>A hot shard rarely qualifies, and is picked last. It gets room because the other shards leave, starting with
+     * those that share its loop.
      */
     Optional<Move> pickMove(Stream<Move> candidates, double tolerance) {
         return pickWidestMove(
@@ -64,9 +67,9 @@ final class LoadTable {
     }
 
     /**
-     * Like {@link #pickMove}, but compares the shard loops that would run the group. A leader's work is confined to its loop,
-     * so a hot shard gets that loop to itself, while its node's other loops keep their share. They give it up only
-     * if the node as a whole is overloaded, because they share its log writer and network interface.
+     * Like {@link #pickMove}, but compares the shard loops that would run the group. A leader's work is confined to its
+     * loop, so a hot shard gets that loop to itself, while its node's other loops keep their share. They give it up
+     * only if the node as a whole is overloaded, because they share its log writer and network interface.
      */
     Optional<Move> pickMoveBetweenLoops(List<Move> candidates, double tolerance) {
         double margin = Math.min(

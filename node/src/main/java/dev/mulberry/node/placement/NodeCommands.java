@@ -14,7 +14,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
-/** The operator commands that change a {@link NodeState}. Each returns once the change is committed; the moves follow. */
+/**
+ * The operator commands that change a {@link NodeState}. Each returns once the change is committed; the moves follow.
+ */
 final class NodeCommands {
     /** Throws a {@link CommandException} to refuse a change. {@code data} includes every earlier change. */
     private interface Precondition {
@@ -22,8 +24,8 @@ final class NodeCommands {
     }
 
     /**
-     * A group that has just changed its leader looks degraded in one survey, which is no reason to refuse. After an undrain,
-     * balancing can cause that in several surveys in a row.
+     * A group that has just changed its leader looks degraded in one survey, which is no reason to refuse. After an
+     * undrain, balancing can cause that in several surveys in a row.
      */
     private static final int ATTEMPT_COUNT = 15;
 

@@ -25,7 +25,9 @@ import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** The control loop's part of placement. Every node answers surveys, and the site's control leader runs them and plans. */
+/**
+ * The control loop's part of placement. Every node answers surveys, and the site's control leader runs them and plans.
+ */
 public final class PlacementService implements LoopService {
     private static final String REPORT_COMMAND = "placement.report";
     private static final Duration SURVEY_TIMEOUT = Duration.ofMillis(750);

@@ -13,8 +13,8 @@ import java.util.stream.Stream;
 
 /**
  * Plans one round of replica moves. A move adds a learner, promotes it once it holds the log and the history, and only
- * then removes a voter, so a group never has fewer copies than before. A group with too few voters keeps them all.
- * Only the successor of a voter that is down is promoted before it has the history, and only while a running voter has that.
+ * then removes a voter, so a group never has fewer copies than before. A group with too few voters keeps them all. Only
+ * the successor of a voter that is down is promoted before it has the history, and only while a running voter has that.
  * Voters are spread over the zones first, and balanced by load only among equally good zones.
  */
 final class ReplicaPlanner {
@@ -125,7 +125,10 @@ final class ReplicaPlanner {
                 .allMatch(nodeId -> site.zones().countNeighbors(nodeId, stayingIds) >= neighborCount);
     }
 
-    /** Returns how many more of the group's voters share the target's zone than shared the source's. A repair counts only the former. */
+    /**
+     * Returns how many more of the group's voters share the target's zone than shared the source's. A repair counts
+     * only the former.
+     */
     private int computeNeighborIncrease(Move move) {
         List<Integer> stayingIds = new ArrayList<>(listStayingVoters(move.group()));
         if (isRepair(move)) {
@@ -190,7 +193,10 @@ final class ReplicaPlanner {
         }
     }
 
-    /** A complete copy leaves only if all that run and stay are complete. Any other leaves only if one is, because it may hold what they lack. */
+    /**
+     * A complete copy leaves only if all that run and stay are complete. Any other leaves only if one is, because it
+     * may hold what they lack.
+     */
     private static boolean keepsHistoryCopies(GroupView group, int departingId) {
         List<Integer> completeIds = group.getUpToDateVoters();
         return completeIds.contains(departingId)
@@ -210,8 +216,8 @@ final class ReplicaPlanner {
     }
 
     /**
-     * Picks a voter that must leave, or else one of the zone that has the most once {@code joiningIds} are voters, or else one
-     * that lags, or else the one on the busiest node.
+     * Picks a voter that must leave, or else one of the zone that has the most once {@code joiningIds} are voters, or
+     * else one that lags, or else the one on the busiest node.
      */
     private int pickDepartingVoter(GroupView group, List<Integer> joiningIds) {
         List<Integer> futureIds = Stream.concat(listStayingVoters(group).stream(), joiningIds.stream())
@@ -228,7 +234,10 @@ final class ReplicaPlanner {
                 .orElseThrow();
     }
 
-    /** A removed voter that still runs stays while {@code futureIds} need its zone, and another node there can take over. */
+    /**
+     * A removed voter that still runs stays while {@code futureIds} need its zone, and another node there can take
+     * over.
+     */
     private boolean awaitsSuccessorInZone(int voterId, List<Integer> futureIds) {
         NodeView voter = site.getNode(voterId);
         Zones zones = site.zones();

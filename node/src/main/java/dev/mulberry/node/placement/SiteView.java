@@ -61,7 +61,10 @@ record SiteView(Topology topology, List<NodeView> nodes, List<GroupView> groups,
         return group.members().voters().size() < getExpectedVoterCount(group);
     }
 
-    /** Returns the site as it will be once each node that is neither down nor {@code excluded} has caught up and takes work. */
+    /**
+     * Returns the site as it will be once each node that is neither down nor {@code excluded} has caught up and takes
+     * work.
+     */
     SiteView withRecoveredNodes(Predicate<NodeView> excluded) {
         List<NodeView> recoveredNodes = nodes.stream()
                 .map(node -> node.isDown() || excluded.test(node)

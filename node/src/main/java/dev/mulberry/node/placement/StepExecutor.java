@@ -15,8 +15,9 @@ import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 
 /**
- * Performs the {@link Step}s that reach one replica. A step may be late, repeated or planned from an old survey, so this
- * class keeps the group between the replica count and one member above its expected size, and Raft refuses what would risk the majority.
+ * Performs the {@link Step}s that reach one replica. A step may be late, repeated or planned from an old survey, so
+ * this class keeps the group between the replica count and one member above its expected size, and Raft refuses what
+ * would risk the majority.
  */
 final class StepExecutor implements ShardService {
     private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);

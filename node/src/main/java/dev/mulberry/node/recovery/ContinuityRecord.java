@@ -103,7 +103,9 @@ public final class ContinuityRecord {
         memory.putByteVolatile(VERIFIED_FLAGS_OFFSET + group, BOOTSTRAPPED);
     }
 
-    /** Returns the index of the snapshot that {@code group} must have, because the log may lack the entries up to it. */
+    /**
+     * Returns the index of the snapshot that {@code group} must have, because the log may lack the entries up to it.
+     */
     public long getSnapshotIndex(int group) {
         return memory.getLongVolatile(SNAPSHOT_INDEXES_OFFSET + group * Long.BYTES);
     }

@@ -10,10 +10,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Decides from a {@link PeerIdentity} whether this node exchanges messages with a peer. Within the site the {@link
- * SiteIdentityGuard}, the replica count and the {@link ProcessFence} decide. Between sites, an incarnation that has been
- * replaced is refused, because its connections would displace those of its replacement. A refused peer learns the reason from
- * this node's own {@link PeerIdentity}. Thread-safe.
+ * Decides from a {@link PeerIdentity} whether this node exchanges messages with a peer. Within the site the
+ * {@link SiteIdentityGuard}, the replica count and the {@link ProcessFence} decide. Between sites, an incarnation that
+ * has been replaced is refused, because its connections would displace those of its replacement. A refused peer learns
+ * the reason from this node's own {@link PeerIdentity}. Thread-safe.
  */
 public final class PeerAdmission {
     private final NodeContext node;

@@ -10,24 +10,25 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * Keeps two processes of one node name from counting as one replica. Raft's restart rule assumes that a process has ended
- * when its successor starts, which is false if a replaced host returns.
+ * Keeps two processes of one node name from counting as one replica. Raft's restart rule assumes that a process has
+ * ended when its successor starts, which is false if a replaced host returns.
  *
- * <p>Each process has a <em>generation</em>, at first its wall time. A node drops the messages of a process once it knows a
- * higher generation of that name, and sends its {@link GenerationTable} to a peer ahead of any later message. Every quorum
- * contains a node that answered the successor's recovery, so no collector counts the earlier process together with it.
- * Thread-safe.
+ * <p>Each process has a <em>generation</em>, at first its wall time. A node drops the messages of a process once it
+ * knows a higher generation of that name, and sends its {@link GenerationTable} to a peer ahead of any later message.
+ * Every quorum contains a node that answered the successor's recovery, so no collector counts the earlier process
+ * together with it. Thread-safe.
  */
 public final class ProcessFence {
     /**
-     * Limits the effect of a monotonic clock that stood still while its virtual machine was suspended. A process that has met no
-     * peer is exempt, because it is equivalent to one that has just started.
+     * Limits the effect of a monotonic clock that stood still while its virtual machine was suspended. A process that
+     * has met no peer is exempt, because it is equivalent to one that has just started.
      */
     private static final long MAX_UPTIME_FOR_RAISE_NANOS = TimeUnit.SECONDS.toNanos(60);
 
     /**
-     * A delayed table makes a predecessor seem to have started later than it did. The first table may err by this much, which
-     * exceeds a handshake's timeout. That is safe because a connection carries no message before its table is merged.
+     * A delayed table makes a predecessor seem to have started later than it did. The first table may err by this much,
+     * which exceeds a handshake's timeout. That is safe because a connection carries no message before its table is
+     * merged.
      */
     private static final long MAX_FIRST_TABLE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(60);
 
@@ -98,7 +99,10 @@ public final class ProcessFence {
                 : row.startNanos() < startNanos + MAX_FIRST_TABLE_DELAY_NANOS;
     }
 
-    /** Publishes the row before the generation, so that nothing that follows from the new generation overtakes the table. */
+    /**
+     * Publishes the row before the generation, so that nothing that follows from the new generation overtakes the
+     * table.
+     */
     private void putRow(Row row) {
         rowsByNodeId.put(row.nodeId(), row);
         rows = List.copyOf(rowsByNodeId.values());

@@ -10,7 +10,9 @@ import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The reasons for which this node has recently refused peers, which {@code status} cannot ask themselves. Thread-safe. */
+/**
+ * The reasons for which this node has recently refused peers, which {@code status} cannot ask themselves. Thread-safe.
+ */
 public final class RefusedPeers {
     /** Covers several attempts of a peer that keeps reconnecting. */
     static final Duration RECONNECT_PERIOD = Duration.ofSeconds(3);

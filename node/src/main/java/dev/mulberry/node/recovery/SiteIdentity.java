@@ -6,7 +6,8 @@ import java.util.random.RandomGenerator;
  * Names one creation of a site. Raft terms and indexes start again with each, so logs are comparable only between data
  * directories with the same identity.
  *
- * @param incarnation 0 for a site that was created with its cluster, otherwise the number that {@code site join} printed
+ * @param incarnation 0 for a site that was created with its cluster, otherwise the number that {@code site join}
+ *     printed
  * @param bootstrapId a random number, which distinguishes two creations with the same incarnation and certificates
  */
 public record SiteIdentity(int incarnation, long bootstrapId) {
@@ -31,7 +32,10 @@ public record SiteIdentity(int incarnation, long bootstrapId) {
         return bootstrapId != NO_BOOTSTRAP_ID;
     }
 
-    /** A replacement that release 0.1.0 created is {@link #UNRECORDED} too, so only {@code replacementSeen} outdates that identity. */
+    /**
+     * A replacement that release 0.1.0 created is {@link #UNRECORDED} too, so only {@code replacementSeen} outdates
+     * that identity.
+     */
     boolean isReplacedBy(int currentIncarnation, boolean replacementSeen) {
         return !equals(UNKNOWN) && incarnation < currentIncarnation && (replacementSeen || !equals(UNRECORDED));
     }

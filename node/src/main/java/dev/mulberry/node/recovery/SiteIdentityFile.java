@@ -41,7 +41,9 @@ public final class SiteIdentityFile {
                 fields -> fields.putInt(identity.incarnation()).putLong(identity.bootstrapId()));
     }
 
-    /** Marks an empty directory as such, because after this start it has a log and would pass for one of release 0.1.0. */
+    /**
+     * Marks an empty directory as such, because after this start it has a log and would pass for one of release 0.1.0.
+     */
     static SiteIdentity loadIdentity(FileSystem fileSystem) throws IOException {
         String path = fileSystem.exists(PATH) ? PATH : COPY_PATH;
         if (!fileSystem.exists(path)) {
@@ -70,8 +72,8 @@ public final class SiteIdentityFile {
     }
 
     /**
-     * Empties the directory. Its data may be a retired site's, so it must not take the identity of the peers. The damaged
-     * record is replaced only afterwards, so that a start that is interrupted here is repeated.
+     * Empties the directory. Its data may be a retired site's, so it must not take the identity of the peers. The
+     * damaged record is replaced only afterwards, so that a start that is interrupted here is repeated.
      */
     private static void quarantineData(FileSystem fileSystem) throws IOException {
         List<String> paths = listRaftPaths(fileSystem);

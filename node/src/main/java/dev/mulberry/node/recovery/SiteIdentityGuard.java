@@ -13,12 +13,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides which nodes of its own site this node exchanges messages with: only those with the same complete {@link
- * SiteIdentity}. A node on a foreign data directory is thus isolated, never completes Raft's recovery, and serves nobody.
+ * Decides which nodes of its own site this node exchanges messages with: only those with the same complete
+ * {@link SiteIdentity}. A node on a foreign data directory is thus isolated, never completes Raft's recovery, and
+ * serves nobody.
  *
  * <p>A node with an incomplete identity has no replicated data yet. It adopts, once and durably, the identity of the
- * newest incarnation among its peers, unless another site reports a later one. It adopts none while neither it nor a peer has
- * heard from another site since its start, because the peers may have started on retired disks. Thread-safe.
+ * newest incarnation among its peers, unless another site reports a later one. It adopts none while neither it nor a
+ * peer has heard from another site since its start, because the peers may have started on retired disks. Thread-safe.
  */
 public final class SiteIdentityGuard {
     private static final Logger LOGGER = LoggerFactory.getLogger(SiteIdentityGuard.class);
@@ -63,7 +64,10 @@ public final class SiteIdentityGuard {
                 : Math.max(reportedIncarnation, identity.incarnation());
     }
 
-    /** Returns whether {@code peerId} belongs to the same creation of this site. Blocks while an adopted identity is written. */
+    /**
+     * Returns whether {@code peerId} belongs to the same creation of this site. Blocks while an adopted identity is
+     * written.
+     */
     synchronized boolean admitPeer(int peerId, PeerIdentity peer) throws IOException {
         recordIncarnation(peer);
         if (NodeId.getSite(peerId) != node.getSite()) {

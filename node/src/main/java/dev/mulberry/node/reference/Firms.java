@@ -60,7 +60,9 @@ public final class Firms {
         return !encodedNamesByAccountId.isEmpty();
     }
 
-    /** Returns the name of the account's firm in UTF-8, which is empty if it has none. The caller must not modify it. */
+    /**
+     * Returns the name of the account's firm in UTF-8, which is empty if it has none. The caller must not modify it.
+     */
     public byte[] getEncodedName(int accountId) {
         return Objects.requireNonNullElse(encodedNamesByAccountId.findElement(accountId), NO_NAME);
     }
@@ -80,7 +82,10 @@ public final class Firms {
                 .count();
     }
 
-    /** Returns the table of {@code allAccounts}, which differ from this one's by {@code changedAccounts}. New firms must continue the existing ids. */
+    /**
+     * Returns the table of {@code allAccounts}, which differ from this one's by {@code changedAccounts}. New firms must
+     * continue the existing ids.
+     */
     Firms withAccounts(List<Account> allAccounts, List<Account> changedAccounts) {
         SortedMap<Firm, IntArrayList> newIdsByFirm = new TreeMap<>(Comparator.comparingInt(Firm::id));
         for (Account account : changedAccounts) {

@@ -9,7 +9,8 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable table of rows with dense ids from 0 and unique, permanent names. A new version costs time in proportion to its changed rows.
+ * An immutable table of rows with dense ids from 0 and unique, permanent names. A new version costs time in proportion
+ * to its changed rows.
  */
 final class NameTable<T> {
     private final ToIntFunction<T> idFunction;

@@ -3,8 +3,8 @@ package dev.mulberry.node.reference;
 import dev.mulberry.protocol.Protocol;
 
 /**
- * A site marks its own retire order as provisional, in a setting, until the other survivor holds it. The other two sites may retire
- * the ordering site meanwhile, so nothing that they can see may depend on the order.
+ * A site marks its own retire order as provisional, in a setting, until the other survivor holds it. The other two
+ * sites may retire the ordering site meanwhile, so nothing that they can see may depend on the order.
  */
 public final class ProvisionalRetirements {
     private static final String KEY_PREFIX = "retirement.provisional.";

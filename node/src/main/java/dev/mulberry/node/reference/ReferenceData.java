@@ -21,8 +21,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One immutable version of the venue's instruments, accounts, halts, settings and site orders. The control loop publishes
- * each version through a volatile field; any thread may read it, and lookups allocate nothing.
+ * One immutable version of the venue's instruments, accounts, halts, settings and site orders. The control loop
+ * publishes each version through a volatile field; any thread may read it, and lookups allocate nothing.
  *
  * <p>Fields are assigned only by the {@code with} methods, on a copy that has not been published yet.
  */
@@ -152,7 +152,10 @@ public final class ReferenceData {
         return permissionsByDealerFirmId.getOrDefault(dealerFirmId, DealerPermissions.NONE);
     }
 
-    /** Returns by account id the setting of each dealer that has ever had one. The map is the same object until it changes. */
+    /**
+     * Returns by account id the setting of each dealer that has ever had one. The map is the same object until it
+     * changes.
+     */
     public SortedMap<Integer, QuoteProtectionSetting> getQuoteProtections() {
         return quoteProtectionsByAccountId;
     }
@@ -236,7 +239,10 @@ public final class ReferenceData {
         return disabledAccounts.stream();
     }
 
-    /** Returns the ids, ascending, of the accounts that a change after {@code earlierVersion} disabled, even if they are enabled again. */
+    /**
+     * Returns the ids, ascending, of the accounts that a change after {@code earlierVersion} disabled, even if they are
+     * enabled again.
+     */
     public IntStream getAccountIdsDisabledAfter(long earlierVersion) {
         return disableVersionsByAccountId.entrySet().stream()
                 .filter(entry -> entry.getValue() > earlierVersion)

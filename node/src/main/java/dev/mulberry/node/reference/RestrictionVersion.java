@@ -1,8 +1,9 @@
 package dev.mulberry.node.reference;
 
 /**
- * A version vector of the halts, resumes, closes, delistings, disables and enables. Unlike {@link ReferenceData#getVersion}, it is
- * comparable between sites. Each component is the sequence number of the last such change that one site made.
+ * A version vector of the halts, resumes, closes, delistings, disables and enables. Unlike
+ * {@link ReferenceData#getVersion}, it is comparable between sites. Each component is the sequence number of the last
+ * such change that one site made.
  */
 public record RestrictionVersion(int sequenceA, int sequenceB, int sequenceC) {
     public static final RestrictionVersion INITIAL = new RestrictionVersion(0, 0, 0);

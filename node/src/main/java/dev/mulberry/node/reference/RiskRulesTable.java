@@ -8,8 +8,8 @@ import java.util.Collections;
 import java.util.Map;
 
 /**
- * The immutable {@link RiskRules} of all instruments. They differ for each instrument, so they lie in arrays, where a check costs one
- * cache miss. Versions share their unchanged pages.
+ * The immutable {@link RiskRules} of all instruments. They differ for each instrument, so they lie in arrays, where a
+ * check costs one cache miss. Versions share their unchanged pages.
  */
 public final class RiskRulesTable {
     static final RiskRulesTable EMPTY = new RiskRulesTable(new long[0][]);

@@ -10,12 +10,16 @@ import java.util.function.LongSupplier;
 /**
  * Decides which committed entries one loop applies in each iteration, after Raft's messages have been sent.
  *
- * <p>An order waits for the end of a shard loop's iteration several times, so iterations must be short. Entries that a client
- * awaits are applied at once. The others are <em>deferred</em>: the leaders' imports, which arrive in bursts, and the overdue
- * batches of followers. They get a short slice of each iteration, which grows with their backlog, so that a busy loop keeps up.
+ * <p>An order waits for the end of a shard loop's iteration several times, so iterations must be short. Entries that a
+ * client awaits are applied at once. The others are <em>deferred</em>: the leaders' imports, which arrive in bursts,
+ * and the overdue batches of followers. They get a short slice of each iteration, which grows with their backlog, so
+ * that a busy loop keeps up.
  */
 final class ApplyScheduler {
-    /** After this long, the loop sends the answers so far and serves the other nodes' commits. See journal/measurements/tail-latency.md. */
+    /**
+     * After this long, the loop sends the answers so far and serves the other nodes' commits. See
+     * journal/measurements/tail-latency.md.
+     */
     private static final long AWAITED_SLICE_NANOS = 300_000;
 
     private static final int AWAITED_STEP_BYTES = 8 * 1024;
@@ -31,7 +35,9 @@ final class ApplyScheduler {
     private static final long MIN_DEFERRED_SLICE_NANOS = 50_000;
     private static final long MAX_DEFERRED_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
-    /** With this backlog, deferred entries get as much time as the rest of the loop. Their share falls with its square. */
+    /**
+     * With this backlog, deferred entries get as much time as the rest of the loop. Their share falls with its square.
+     */
     private static final long EQUAL_SHARE_BACKLOG_BYTES = 3 << 20;
 
     /** A whole batch, so that the loop takes the followers' batches from the apply thread one at a time. */
@@ -71,7 +77,9 @@ final class ApplyScheduler {
         (awaited ? awaitedIndexes : deferredIndexes).set(replicaIndex);
     }
 
-    /** Continues the pass over the replicas with awaited entries for one time slice, and returns whether there were any. */
+    /**
+     * Continues the pass over the replicas with awaited entries for one time slice, and returns whether there were any.
+     */
     boolean applyAwaitedEntries() {
         if (!hasUnfinishedPass()) {
             passIndexes.or(awaitedIndexes);

@@ -11,12 +11,17 @@ final class ArchiveRequester {
     private final Replica replica;
     private final HistoryFetcher fetcher;
 
-    /** A peer counts once in each of the fetcher's rounds, so that one that refuses quickly does not use up a silent one's requests. */
+    /**
+     * A peer counts once in each of the fetcher's rounds, so that one that refuses quickly does not use up a silent
+     * one's requests.
+     */
     private final Map<Integer, Integer> requestCountsByOrigin = new HashMap<>();
 
     private final Map<PeerLog, Long> lastRequestRounds = new HashMap<>();
 
-    /** The peers whose archives were asked for the start of a gap, and whether each has said that it lacks the events. */
+    /**
+     * The peers whose archives were asked for the start of a gap, and whether each has said that it lacks the events.
+     */
     private final Map<PeerLog, Boolean> refusals = new HashMap<>();
 
     ArchiveRequester(Replica replica, HistoryFetcher fetcher) {
@@ -27,7 +32,8 @@ final class ArchiveRequester {
     /**
      * Asks a peer's archive for {@code range}, or returns false once too many such requests have brought no events.
      *
-     * @param requiresRefusals whether to go on while an archive that was asked has not answered, because the site has no other copy
+     * @param requiresRefusals whether to go on while an archive that was asked has not answered, because the site has
+     *     no other copy
      */
     boolean tryRequestRange(int peerId, HistoryRange range, boolean requiresRefusals) {
         int origin = range.origin();

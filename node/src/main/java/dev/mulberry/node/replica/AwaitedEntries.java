@@ -40,7 +40,10 @@ final class AwaitedEntries {
         return !entries.isEmpty() && entries.getFirst(INDEX) <= raftGroup.getCommitIndex();
     }
 
-    /** Returns the index after which the committed entries can wait until the answers are sent, or {@code Long.MAX_VALUE}. */
+    /**
+     * Returns the index after which the committed entries can wait until the answers are sent, or
+     * {@code Long.MAX_VALUE}.
+     */
     long findApplyLimit() {
         long limitIndex = Long.MAX_VALUE;
         int tupleCount = Math.min(entries.getTupleCount(), MAX_ENTRIES_PER_STEP);

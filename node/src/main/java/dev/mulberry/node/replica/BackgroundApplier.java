@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Applies one follower's committed entries on the {@link ApplyExecutor}. See journal/decisions/loop-scheduling.md.
  *
- * <p>The loop copies a batch of entries and passes ownership of the state machine to the executor. The history stays with the
- * loop, which appends the batch's events when it takes the state machine back. Raft counts the entries as applied from the
- * start, so the loop must call {@link #finishBatch} before any use of the state machine. If the executor lacks CPU time, the
- * batch becomes <em>overdue</em>, and the loop applies the rest itself.
+ * <p>The loop copies a batch of entries and passes ownership of the state machine to the executor. The history stays
+ * with the loop, which appends the batch's events when it takes the state machine back. Raft counts the entries as
+ * applied from the start, so the loop must call {@link #finishBatch} before any use of the state machine. If the
+ * executor lacks CPU time, the batch becomes <em>overdue</em>, and the loop applies the rest itself.
  */
 final class BackgroundApplier implements ApplyExecutor.Job {
     /** Bounds the time that the loop takes to copy a batch, to append its events, and to finish it for an election. */
@@ -40,7 +40,10 @@ final class BackgroundApplier implements ApplyExecutor.Job {
     /** Below the backlog at which Raft no longer counts a follower as fit to lead. */
     private static final int LARGE_BACKLOG_BYTES = 768 * 1024;
 
-    /** The timeout at {@link #LARGE_BACKLOG_BYTES}. It falls in proportion to a larger backlog, which therefore stays bounded. */
+    /**
+     * The timeout at {@link #LARGE_BACKLOG_BYTES}. It falls in proportion to a larger backlog, which therefore stays
+     * bounded.
+     */
     private static final long LARGE_BACKLOG_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
     private final EntryBatch entries = new EntryBatch();
@@ -143,7 +146,10 @@ final class BackgroundApplier implements ApplyExecutor.Job {
         }
     }
 
-    /** Returns the state machine to the loop, with all entries of the batch applied. A call from within it has no effect. */
+    /**
+     * Returns the state machine to the loop, with all entries of the batch applied. A call from within it has no
+     * effect.
+     */
     void finishBatch() {
         if (batchOpen) {
             continueBatch(Integer.MAX_VALUE);

@@ -5,9 +5,9 @@ import java.util.Arrays;
 /**
  * Spaces the checkpoints of one loop's groups evenly over the write-ahead log.
  *
- * <p>The groups share the log, so with one threshold they would all fall due together, and their snapshots would slow the commits
- * for seconds; see journal/decisions/checkpoint-schedule.md. Instead, a round takes half of the log, and each checkpoint starts as late
- * as that spacing allows if no group is to pin more than five eighths.
+ * <p>The groups share the log, so with one threshold they would all fall due together, and their snapshots would slow
+ * the commits for seconds; see journal/decisions/checkpoint-schedule.md. Instead, a round takes half of the log, and
+ * each checkpoint starts as late as that spacing allows if no group is to pin more than five eighths.
  */
 final class CheckpointSchedule {
     private static final double ROUND_FRACTION = 1.0 / 2;

@@ -97,7 +97,10 @@ final class Checkpointer {
                 .orElse(null);
     }
 
-    /** A checkpoint releases the entries that follow an unreadable snapshot, which are needed if the next start can read it. */
+    /**
+     * A checkpoint releases the entries that follow an unreadable snapshot, which are needed if the next start can read
+     * it.
+     */
     private Optional<Replica> selectScheduledReplica() {
         List<Replica> candidates = replicas.stream()
                 .filter(replica -> !replica.hasUnreadableSnapshot() && getPinnedSegmentCount(replica) > 0)
@@ -113,7 +116,9 @@ final class Checkpointer {
         return log.getPinnedSegmentCount(replica.getGroup());
     }
 
-    /** Retention runs after a checkpoint. On a nearly full disk the log takes no orders, and would never make one due. */
+    /**
+     * Retention runs after a checkpoint. On a nearly full disk the log takes no orders, and would never make one due.
+     */
     private Optional<Replica> findReplicaToArchive(long nowNanos) {
         if (!node.getDisk().isDiskNearlyFull()
                 || node.getDisk().isDiskReserveExhausted()

@@ -9,9 +9,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Paces a shard loop by its log while that is continuously busy. See journal/decisions/commit-rounds.md.
  *
- * <p>A <em>round</em> starts when the log completes a write. The loop proposes, sends each peer one packet with the new entries and the
- * acknowledgements of that write, and starts the next write. Once it has answered the requests of the previous round, it ignores
- * its input until that write completes. Rounds decide only when work is done, and end at a timeout.
+ * <p>A <em>round</em> starts when the log completes a write. The loop proposes, sends each peer one packet with the new
+ * entries and the acknowledgements of that write, and starts the next write. Once it has answered the requests of the
+ * previous round, it ignores its input until that write completes. Rounds decide only when work is done, and end at a
+ * timeout.
  */
 final class CommitRounds {
     /** Below this rate of log records the loop has time to spare, and proposes at once. */

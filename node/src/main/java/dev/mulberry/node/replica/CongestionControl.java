@@ -5,9 +5,10 @@ import java.util.concurrent.TimeUnit;
 /**
  * The window and the retransmission timeout of one download, in pages of history or chunks of a snapshot.
  *
- * <p>The window starts at one page, grows by one with each stored page, and returns to one after a timeout. Each repeated request thus adds
- * one page to the link's queue, which a fixed timeout below a page's transmission time would still grow without bound. So the timeout doubles
- * while nothing arrives, and is at least twice the last page's delay. See journal/decisions/history-fetch.md.
+ * <p>The window starts at one page, grows by one with each stored page, and returns to one after a timeout. Each
+ * repeated request thus adds one page to the link's queue, which a fixed timeout below a page's transmission time would
+ * still grow without bound. So the timeout doubles while nothing arrives, and is at least twice the last page's delay.
+ * See journal/decisions/history-fetch.md.
  */
 final class CongestionControl {
     /** The limits for a source. The round trip to another site, of about 70 ms, needs the larger window. */

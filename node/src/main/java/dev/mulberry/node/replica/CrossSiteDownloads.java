@@ -11,12 +11,15 @@ public interface CrossSiteDownloads {
     /** Another site's state, with the versions of its node's reference data at some time after the snapshot. */
     record DonorState<T>(T state, long referenceVersion, RestrictionVersion restrictions) {}
 
-    /** Sets the nodes of other sites that may be asked for history. None may belong to a retired site, whose log can differ. */
+    /**
+     * Sets the nodes of other sites that may be asked for history. None may belong to a retired site, whose log can
+     * differ.
+     */
     void setSourceIds(List<Integer> nodeIds);
 
     /**
-     * Starts to download the snapshot of {@code nodeId}, or returns false if the loop has too many transfers. {@code callback} gets
-     * nothing if the file is damaged.
+     * Starts to download the snapshot of {@code nodeId}, or returns false if the loop has too many transfers.
+     * {@code callback} gets nothing if the file is damaged.
      *
      * @param stateReader runs on a background thread, and returns nothing if this site cannot adopt the state
      */

@@ -7,7 +7,10 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** What the leader of a shard at a replacement site fetches from the other sites' leaders: one snapshot, and the history before it. */
+/**
+ * What the leader of a shard at a replacement site fetches from the other sites' leaders: one snapshot, and the history
+ * before it.
+ */
 public final class CrossSiteTransfers implements CrossSiteDownloads {
     private final Replica replica;
     private final ReplicaHost host;

@@ -9,10 +9,10 @@ import java.util.function.IntPredicate;
 /**
  * Suspects a node of this site from the gaps between its Raft messages to one loop, over all groups.
  *
- * <p>It runs only with {@code fast_failure_detection}. A machine that loses power or its network resets no connection, and
- * one group's election timeout must allow for an idle, overloaded host. Under load, though,
- * a peer is heard every millisecond, and a much shorter silence is evidence enough. The timeout therefore follows the longest
- * recent gap. A suspicion is only a hint: a leader is replaced only if a majority of its group suspects it.
+ * <p>It runs only with {@code fast_failure_detection}. A machine that loses power or its network resets no connection,
+ * and one group's election timeout must allow for an idle, overloaded host. Under load, though, a peer is heard every
+ * millisecond, and a much shorter silence is evidence enough. The timeout therefore follows the longest recent gap. A
+ * suspicion is only a hint: a leader is replaced only if a majority of its group suspects it.
  *
  * <p>Confined to its loop.
  */

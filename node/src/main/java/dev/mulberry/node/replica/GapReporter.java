@@ -20,7 +20,9 @@ final class GapReporter {
         this.startSurvey = startSurvey;
     }
 
-    /** Returns the cause and the remedy of one gap, if there is one that an operator should know of. Damage comes first. */
+    /**
+     * Returns the cause and the remedy of one gap, if there is one that an operator should know of. Damage comes first.
+     */
     Optional<StorageFault> describeGap() {
         if (!history.hasGaps()) {
             return Optional.empty();

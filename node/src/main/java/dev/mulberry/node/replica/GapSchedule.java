@@ -10,10 +10,12 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Orders the fetches of a history that starts at a snapshot. Shipping, failovers and resends read recent events, so those come first.
+ * Orders the fetches of a history that starts at a snapshot. Shipping, failovers and resends read recent events, so
+ * those come first.
  *
- * <p>A log is read and stored only forwards. A long gap is therefore split at an <em>anchor</em>, an event that is as far before the
- * gap's end as that is before the log's. The ranges double, and an event waits for at most three times as many as follow it.
+ * <p>A log is read and stored only forwards. A long gap is therefore split at an <em>anchor</em>, an event that is as
+ * far before the gap's end as that is before the log's. The ranges double, and an event waits for at most three times
+ * as many as follow it.
  */
 final class GapSchedule {
     private record Fetch(HistoryRange range, long laterEventCount) {}
@@ -74,8 +76,8 @@ final class GapSchedule {
     }
 
     /**
-     * Splits a gap of {@code log} where a peer's stored events begin. A peer that is itself fetching fills its gap towards that position, so
-     * an anchor just before it would be the last event to become available.
+     * Splits a gap of {@code log} where a peer's stored events begin. A peer that is itself fetching fills its gap
+     * towards that position, so an anchor just before it would be the last event to become available.
      */
     void splitAtPeerGapEnd(int origin, OriginLog log, IndexAndHash position) {
         if (log.getGaps().stream()

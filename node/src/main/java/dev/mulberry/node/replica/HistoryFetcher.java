@@ -57,7 +57,10 @@ final class HistoryFetcher {
                 .toList();
     }
 
-    /** Requests one of {@code ranges}, which are ordered by urgency. Call it at the {@linkplain #getDeadlineNanos deadline}. */
+    /**
+     * Requests one of {@code ranges}, which are ordered by urgency. Call it at the {@linkplain #getDeadlineNanos
+     * deadline}.
+     */
     void sendRequest(List<HistoryRange> ranges, long nowNanos) {
         if (pendingAttempt != null) {
             rotation.recordTimeout(pendingAttempt);
@@ -119,7 +122,10 @@ final class HistoryFetcher {
         }
     }
 
-    /** Turns to the next source without waiting for the timeout, if {@code sourceId} was last asked for events of {@code origin}. */
+    /**
+     * Turns to the next source without waiting for the timeout, if {@code sourceId} was last asked for events of
+     * {@code origin}.
+     */
     void onRefusal(int sourceId, int origin) {
         if (pendingAttempt != null
                 && pendingAttempt.sourceId() == sourceId

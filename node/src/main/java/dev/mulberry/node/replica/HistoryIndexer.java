@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Builds the request indexes of one loop's replicas, with one background task at a time. A busy node indexes only what would
- * otherwise make status queries slow, so the peak of a day costs nothing. See journal/decisions/request-index.md.
+ * Builds the request indexes of one loop's replicas, with one background task at a time. A busy node indexes only what
+ * would otherwise make status queries slow, so the peak of a day costs nothing. See journal/decisions/request-index.md.
  */
 final class HistoryIndexer {
     private static final double MAX_IDLE_BUSY_SHARE = 0.3;

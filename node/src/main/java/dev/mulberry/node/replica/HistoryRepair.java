@@ -20,7 +20,10 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Lists the events that a replica's history lacks, and applies the peers' answers: it stores the events, or skips those that have expired. */
+/**
+ * Lists the events that a replica's history lacks, and applies the peers' answers: it stores the events, or skips those
+ * that have expired.
+ */
 final class HistoryRepair {
     private static final Logger LOGGER = LoggerFactory.getLogger(HistoryRepair.class);
     private static final long BACKLOG_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -134,8 +137,8 @@ final class HistoryRepair {
     }
 
     /**
-     * Repairs the gaps before a peer's start from the peers' archives, so that this node's is complete too. Failing that, it skips them.
-     * A new replica skips them at once, because its peers keep the site's archive.
+     * Repairs the gaps before a peer's start from the peers' archives, so that this node's is complete too. Failing
+     * that, it skips them. A new replica skips them at once, because its peers keep the site's archive.
      */
     private void resolveExpiredGaps(int peerId, int origin, IndexAndHash peerStart) {
         OriginLog log = getLog(origin);
@@ -194,7 +197,10 @@ final class HistoryRepair {
         }
     }
 
-    /** Returns the ranges of missing events, most urgent first. Those before a starting snapshot wait while a log is short. */
+    /**
+     * Returns the ranges of missing events, most urgent first. Those before a starting snapshot wait while a log is
+     * short.
+     */
     private List<HistoryRange> listMissingRanges() {
         List<HistoryRange> ranges = new ArrayList<>();
         for (int origin = 0; origin < history.getOriginCount(); origin++) {

@@ -18,11 +18,11 @@ import java.util.ArrayDeque;
 import java.util.List;
 
 /**
- * Sends one replica's history to one peer, a few pages ahead of its requests. At one page per round trip, a slow network
- * would copy the hot shard's history little faster than it grows.
+ * Sends one replica's history to one peer, a few pages ahead of its requests. At one page per round trip, a slow
+ * network would copy the hot shard's history little faster than it grows.
  *
- * <p>A request for the event after a page in flight acknowledges that page. Any other request restarts the stream. Only one
- * page is read at a time, so repeated requests do not make a slow disk slower.
+ * <p>A request for the event after a page in flight acknowledges that page. Any other request restarts the stream. Only
+ * one page is read at a time, so repeated requests do not make a slow disk slower.
  */
 final class HistorySender {
     /** The index after each unacknowledged page, oldest first. */
@@ -148,7 +148,10 @@ final class HistorySender {
         return history.getFiles().getLog(origin);
     }
 
-    /** Returns the end of the adjacent gaps that include {@code index}, or {@link IndexAndHash#UNKNOWN} if no stored event follows. */
+    /**
+     * Returns the end of the adjacent gaps that include {@code index}, or {@link IndexAndHash#UNKNOWN} if no stored
+     * event follows.
+     */
     private IndexAndHash findGapEnd(long index) {
         IndexAndHash end = IndexAndHash.UNKNOWN;
         for (HistoryGap gap : getLog().getGaps()) {

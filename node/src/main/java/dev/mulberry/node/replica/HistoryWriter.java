@@ -9,7 +9,10 @@ import dev.mulberry.storage.history.OriginLog;
 import java.util.List;
 import java.util.function.IntFunction;
 
-/** Stores fetched and replayed events in the origin logs of one group, after checking them against each log's hash chain. */
+/**
+ * Stores fetched and replayed events in the origin logs of one group, after checking them against each log's hash
+ * chain.
+ */
 final class HistoryWriter {
     private final int group;
 
@@ -17,7 +20,10 @@ final class HistoryWriter {
         this.group = group;
     }
 
-    /** Appends those of the consecutive {@code events} that follow the log's last one, and returns whether there were any. */
+    /**
+     * Appends those of the consecutive {@code events} that follow the log's last one, and returns whether there were
+     * any.
+     */
     boolean appendSuccessors(int origin, OriginLog log, List<HistoryEvent> events) {
         long previousLastIndex = log.getLastIndex();
         for (HistoryEvent event : events) {

@@ -4,7 +4,10 @@ import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.raft.RaftSettings;
 import java.util.List;
 
-/** Bounds the heap that the log entries of one loop's replicas take. Each shard loop has an equal part of the node's budget. */
+/**
+ * Bounds the heap that the log entries of one loop's replicas take. Each shard loop has an equal part of the node's
+ * budget.
+ */
 final class LogMemoryBudget {
     /** The fraction of the heap for applied entries that leaders keep because a follower lags. */
     private static final int RETENTION_DIVISOR = 8;
@@ -26,7 +29,9 @@ final class LogMemoryBudget {
         remainingReplayBytes = loopHeapBytes / REPLAY_DIVISOR;
     }
 
-    /** Counts a replayed record of {@code length} bytes, and returns whether its entries may stay in memory unapplied. */
+    /**
+     * Counts a replayed record of {@code length} bytes, and returns whether its entries may stay in memory unapplied.
+     */
     boolean tryReserveReplayBytes(int length) {
         remainingReplayBytes -= length;
         return remainingReplayBytes >= 0;

@@ -12,7 +12,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Collects where the members' logs start, for a log whose own {@linkplain OriginLog#isStartUnknown start is unknown}. */
+/**
+ * Collects where the members' logs start, for a log whose own {@linkplain OriginLog#isStartUnknown start is unknown}.
+ */
 final class LogStartSurvey {
     /** A peer is unresponsive after this many requests for a log's first event. */
     private static final int START_REQUESTS_PER_PEER = 8;
@@ -37,7 +39,10 @@ final class LogStartSurvey {
         firstStoredPositions.put(new PeerLog(peerId, missing.origin()), missing.firstStored());
     }
 
-    /** Returns the peers that have not said where their log of {@code origin} starts, or none until all of them have timed out. */
+    /**
+     * Returns the peers that have not said where their log of {@code origin} starts, or none until all of them have
+     * timed out.
+     */
     List<Integer> listUnresponsivePeers(int origin) {
         List<Integer> peerIds = listPeersWithoutAnswer(origin);
         boolean haveTimedOut = peerIds.stream()
@@ -47,8 +52,8 @@ final class LogStartSurvey {
     }
 
     /**
-     * Returns the position before the oldest event of {@code origin} that any member stores, once every member has said so. An
-     * unresponsive member does not count if it is removed, or if it would itself archive the events.
+     * Returns the position before the oldest event of {@code origin} that any member stores, once every member has said
+     * so. An unresponsive member does not count if it is removed, or if it would itself archive the events.
      *
      * @param isPrefixExpired whether retention covers the events through {@code ownPosition}
      */

@@ -12,8 +12,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * The order of work in one iteration over a loop's replicas. Each stage runs over all replicas that are ready for it, so they
- * share one write to the log and one to each peer. A replica is ready after input or at a deadline, and costs nothing otherwise.
+ * The order of work in one iteration over a loop's replicas. Each stage runs over all replicas that are ready for it,
+ * so they share one write to the log and one to each peer. A replica is ready after input or at a deadline, and costs
+ * nothing otherwise.
  */
 final class Pipeline {
     private static final int MAX_REPLICA_COUNT = Topology.MAX_SHARD_COUNT;
@@ -37,7 +38,10 @@ final class Pipeline {
     private long unpublishedMask;
     private long publishDeadlineNanos = Loop.NO_DEADLINE;
 
-    /** One batch of proposals commits in several parts if its shards have different followers. The parts share their writes. */
+    /**
+     * One batch of proposals commits in several parts if its shards have different followers. The parts share their
+     * writes.
+     */
     private long earliestPublishNanos;
 
     private boolean hasProposed;
@@ -105,7 +109,10 @@ final class Pipeline {
         replicationDeadlinesNanos[replicaIndex] = 0;
     }
 
-    /** Publishes a replica's results with the next answers, and at most {@link #MAX_PUBLISH_DELAY_NANOS} after {@code nowNanos}. */
+    /**
+     * Publishes a replica's results with the next answers, and at most {@link #MAX_PUBLISH_DELAY_NANOS} after
+     * {@code nowNanos}.
+     */
     void requestPublication(int replicaIndex, long nowNanos) {
         unpublishedMask |= 1L << replicaIndex;
         publishDeadlineNanos =

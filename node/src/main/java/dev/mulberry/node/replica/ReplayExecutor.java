@@ -8,8 +8,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stands in for a loop's executor while the log is replayed. The loop does not run yet and would take no completion, so the
- * replaying thread runs the tasks.
+ * Stands in for a loop's executor while the log is replayed. The loop does not run yet and would take no completion, so
+ * the replaying thread runs the tasks.
  */
 final class ReplayExecutor implements BackgroundExecutor {
     private final BackgroundExecutor loopExecutor;

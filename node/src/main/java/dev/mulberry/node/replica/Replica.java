@@ -35,7 +35,9 @@ import org.slf4j.LoggerFactory;
 public final class Replica implements ApplyScheduler.Backlog {
     private static final int REPLAY_STEP_BYTES = 128 * 1024;
 
-    /** A burst of imports fills the history backlog of every replica for a moment, and a handover would only delay it. */
+    /**
+     * A burst of imports fills the history backlog of every replica for a moment, and a handover would only delay it.
+     */
     private static final long HISTORY_BACKLOG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
@@ -96,12 +98,17 @@ public final class Replica implements ApplyScheduler.Backlog {
         this.awaitedEntries = new AwaitedEntries(group, raftGroup, loop, pipeline::recordCommitWait);
     }
 
-    /** Returns whether this replica leads, has applied every entry of earlier terms, and holds the end of its history. */
+    /**
+     * Returns whether this replica leads, has applied every entry of earlier terms, and holds the end of its history.
+     */
     public boolean isLeader() {
         return leader;
     }
 
-    /** Proposes an entry, or returns false if this replica does not lead. Entries apply in order unless it stops leading. */
+    /**
+     * Proposes an entry, or returns false if this replica does not lead. Entries apply in order unless it stops
+     * leading.
+     */
     public boolean propose(DirectBuffer entry, int offset, int length) {
         pipeline.onEntryProposed(indexInHost);
         return leader && raftGroup.propose(entry, offset, length);
@@ -123,8 +130,8 @@ public final class Replica implements ApplyScheduler.Backlog {
     }
 
     /**
-     * Continues the history after {@code positions}, to which the state machine has just jumped by adopting another site's snapshot. A
-     * leader stops serving for a moment, so that its services start again from there.
+     * Continues the history after {@code positions}, to which the state machine has just jumped by adopting another
+     * site's snapshot. A leader stops serving for a moment, so that its services start again from there.
      */
     public void inheritEventsThrough(List<IndexAndHash> positions) {
         backgroundApplier.inheritEventsThrough(positions);
@@ -211,7 +218,10 @@ public final class Replica implements ApplyScheduler.Backlog {
         return transfers.describeHistoryGap();
     }
 
-    /** Restores one record at start. Beyond the host's budget, it also applies and discards the committed entries. Blocks. */
+    /**
+     * Restores one record at start. Beyond the host's budget, it also applies and discards the committed entries.
+     * Blocks.
+     */
     void replayRecord(DirectBuffer record, int offset, int length) throws IOException {
         raftGroup.replayRecord(record, offset, length);
         if (group == Topology.CONTROL_GROUP || host.getMemoryBudget().tryReserveReplayBytes(length)) {

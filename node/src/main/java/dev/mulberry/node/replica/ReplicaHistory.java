@@ -22,13 +22,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a replica's history files in step with its state machine.
  *
- * <p>Every replica derives the same events, so it does not matter whether an event comes from the local state machine or
- * from a peer. The files may therefore be ahead of the state machine, during a state transfer, or behind it, and
- * damage leaves gaps in them. Events that are already there are skipped, and {@link HistoryRepair} fetches the missing ones that the
- * command log does not replay.
+ * <p>Every replica derives the same events, so it does not matter whether an event comes from the local state machine
+ * or from a peer. The files may therefore be ahead of the state machine, during a state transfer, or behind it, and
+ * damage leaves gaps in them. Events that are already there are skipped, and {@link HistoryRepair} fetches the missing
+ * ones that the command log does not replay.
  *
- * <p>A replica or a site that starts from a snapshot leaves all earlier events as a gap, and serves while it fetches them. See
- * journal/decisions/snapshot-first-recovery.md.
+ * <p>A replica or a site that starts from a snapshot leaves all earlier events as a gap, and serves while it fetches
+ * them. See journal/decisions/snapshot-first-recovery.md.
  */
 final class ReplicaHistory {
     private static final int MAX_REPLAYED_EVENTS_PER_BLOCK = 1024;
@@ -98,7 +98,10 @@ final class ReplicaHistory {
         return complete;
     }
 
-    /** Returns whether the files are complete and have no known gap, except one that the other sites keep for this whole site. */
+    /**
+     * Returns whether the files are complete and have no known gap, except one that the other sites keep for this whole
+     * site.
+     */
     boolean isIntact() {
         return complete && !(hasGaps() && files.hasOwnGaps());
     }
@@ -127,13 +130,19 @@ final class ReplicaHistory {
         return mayHaveGaps;
     }
 
-    /** Leaves the events up to {@code positions} that the files lack as gaps, for which neither Raft nor a leadership waits. */
+    /**
+     * Leaves the events up to {@code positions} that the files lack as gaps, for which neither Raft nor a leadership
+     * waits.
+     */
     void deferEventsThrough(List<IndexAndHash> positions, HistoryGap.Cause cause) {
         pendingDeferral = new Deferral(positions, cause);
         appendDeferredGaps();
     }
 
-    /** Defers the events before the site snapshot that the state machine has just adopted. The history is incomplete until that is durable. */
+    /**
+     * Defers the events before the site snapshot that the state machine has just adopted. The history is incomplete
+     * until that is durable.
+     */
     void inheritEventsThrough(List<IndexAndHash> positions) {
         deferEventsThrough(positions, HistoryGap.Cause.INHERITED);
         hasUnsyncedFetches = true;
@@ -197,7 +206,9 @@ final class ReplicaHistory {
         });
     }
 
-    /** Appends those of the consecutive {@code events} that continue a short log, and returns whether there were any. */
+    /**
+     * Appends those of the consecutive {@code events} that continue a short log, and returns whether there were any.
+     */
     boolean appendFetchedEvents(int origin, List<HistoryEvent> events) {
         if (!isExpected(origin, events.getLast().getIndex())) {
             return false;

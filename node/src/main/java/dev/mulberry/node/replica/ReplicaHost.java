@@ -35,19 +35,28 @@ public final class ReplicaHost implements Loop {
     /** Each maintenance tick publishes the status of one replica in this many, which keeps the step short. */
     private static final int STATUS_TICK_COUNT = 5;
 
-    /** A tick's maintenance is spread over iterations. For 64 replicas at once it would delay orders by half a millisecond. */
+    /**
+     * A tick's maintenance is spread over iterations. For 64 replicas at once it would delay orders by half a
+     * millisecond.
+     */
     private static final int MAINTAINED_REPLICAS_PER_POLL = 8;
 
     private static final long DISK_HANG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_TRANSFER_COUNT = 4;
 
-    /** With pages of 128 KiB, a loop serves 130 MB/s, and on a busy node 16 MB/s: twice the growth of history at 150,000 orders/s. */
+    /**
+     * With pages of 128 KiB, a loop serves 130 MB/s, and on a busy node 16 MB/s: twice the growth of history at 150,000
+     * orders/s.
+     */
     private static final int ROWS_PER_TRANSFER_READ = 4096;
 
     /** The time after {@code NodeHealth.beginShutdown} within which a responsive loop sends its last Raft messages. */
     public static final Duration SHUTDOWN_DELAY = Duration.ofNanos(2 * MAINTENANCE_INTERVAL_NANOS);
 
-    /** Each handover costs the new leader its unapplied entries and every gateway a new subscription, so they are spaced. */
+    /**
+     * Each handover costs the new leader its unapplied entries and every gateway a new subscription, so they are
+     * spaced.
+     */
     private static final int DRAINED_REPLICAS_PER_TICK = 2;
 
     private final NodeContext node;

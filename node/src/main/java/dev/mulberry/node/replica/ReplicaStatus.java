@@ -5,11 +5,11 @@ import dev.mulberry.raft.RaftStatus;
 /**
  * An immutable view of one replica, for operators and placement.
  *
- * @param member whether it belongs to the group, by its own log or, while it is rebuilt, by those of the voters.
- *     One that cannot read its snapshot counts too, because the snapshot holds the members
+ * @param member whether it belongs to the group, by its own log or, while it is rebuilt, by those of the voters. One
+ *     that cannot read its snapshot counts too, because the snapshot holds the members
  * @param leader whether it serves as the group's leader
- * @param awaitingRollbackCheck whether it leads, but takes only cancels until the other sites have answered, or belongs to a
- *     replacement that is importing the history
+ * @param awaitingRollbackCheck whether it leads, but takes only cancels until the other sites have answered, or belongs
+ *     to a replacement that is importing the history
  * @param historyComplete false while it fetches history from its peers, unless its whole site started without that
  * @param diskStalled whether it has stored no new entry for seconds because of its disk
  * @param snapshotIndex the log index of its newest durable snapshot

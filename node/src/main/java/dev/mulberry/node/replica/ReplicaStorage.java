@@ -46,8 +46,11 @@ public final class ReplicaStorage {
         this.snapshots = new SnapshotStore(fileSystem);
     }
 
-    /** Writes the first configuration of each group that {@code nodeId} starts in. Only cluster creation calls it.
-     * @param stateWriter writes the snapshots of a restore, once the directory is known to be empty */
+    /**
+     * Writes the first configuration of each group that {@code nodeId} starts in. Only cluster creation calls it.
+     *
+     * @param stateWriter writes the snapshots of a restore, once the directory is known to be empty
+     */
     public static void bootstrap(
             FileSystem fileSystem,
             ContinuityRecord continuity,
@@ -136,8 +139,9 @@ public final class ReplicaStorage {
     }
 
     /**
-     * Writes each loss to its group's log, where it stays until the replica has recovered, and only then removes the evidence. An unreadable
-     * snapshot stays, and counts as a loss only for this start, because a read error may be transient.
+     * Writes each loss to its group's log, where it stays until the replica has recovered, and only then removes the
+     * evidence. An unreadable snapshot stays, and counts as a loss only for this start, because a read error may be
+     * transient.
      */
     private void recordLostLogs(WriteAheadLog log) throws IOException {
         List<Integer> lostGroups = new ArrayList<>();

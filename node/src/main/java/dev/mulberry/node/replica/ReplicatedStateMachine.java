@@ -30,15 +30,23 @@ public interface ReplicatedStateMachine {
      */
     record LoadedState(Runnable installer, List<IndexAndHash> inheritedPositions) {}
 
-    /** Shows an entry shortly before {@link #apply}, as a hint for prefetching. Returns whether to show the next one now too. */
+    /**
+     * Shows an entry shortly before {@link #apply}, as a hint for prefetching. Returns whether to show the next one now
+     * too.
+     */
     default boolean announceEntry(DirectBuffer entry, int offset, int length) {
         return false;
     }
 
-    /** Applies one committed entry. On a shard's follower, a {@link BackgroundApplier} may call it on its own thread. */
+    /**
+     * Applies one committed entry. On a shard's follower, a {@link BackgroundApplier} may call it on its own thread.
+     */
     void apply(DirectBuffer entry, int offset, int length);
 
-    /** Returns whether a checkpoint is due although the log does not need one. It may overlap a background {@link #apply}. */
+    /**
+     * Returns whether a checkpoint is due although the log does not need one. It may overlap a background
+     * {@link #apply}.
+     */
     default boolean needsCheckpoint() {
         return false;
     }
@@ -62,12 +70,18 @@ public interface ReplicatedStateMachine {
         return _ -> {};
     }
 
-    /** Returns whether retention would now archive the events that {@code log} of {@code origin} lacks before its oldest segment. */
+    /**
+     * Returns whether retention would now archive the events that {@code log} of {@code origin} lacks before its oldest
+     * segment.
+     */
     default boolean isUnknownPrefixExpired(int origin, OriginLog log) {
         return false;
     }
 
-    /** Returns whether, as leader, it still waits for other sites to confirm that its site was not rolled back, or is a replacement that lacks the history. */
+    /**
+     * Returns whether, as leader, it still waits for other sites to confirm that its site was not rolled back, or is a
+     * replacement that lacks the history.
+     */
     default boolean isAwaitingRollbackCheck() {
         return false;
     }
@@ -76,14 +90,17 @@ public interface ReplicatedStateMachine {
     void onLeadershipChanged(boolean leader);
 
     /**
-     * Does the pending work, which may call {@link Replica#propose}. It is called after {@link Replica#requestPoll}, and by the
-     * deadline that this method or {@link #publishResults} returned last.
+     * Does the pending work, which may call {@link Replica#propose}. It is called after {@link Replica#requestPoll},
+     * and by the deadline that this method or {@link #publishResults} returned last.
      */
     default long proposeEntries(long nowNanos) {
         return Loop.NO_DEADLINE;
     }
 
-    /** Sends the results of the entries that a leader has just applied, and returns the deadline of {@link #proposeEntries}. */
+    /**
+     * Sends the results of the entries that a leader has just applied, and returns the deadline of
+     * {@link #proposeEntries}.
+     */
     default long publishResults(long nowNanos) {
         return Loop.NO_DEADLINE;
     }

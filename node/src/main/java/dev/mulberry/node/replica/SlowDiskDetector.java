@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds a disk that completes its log writes, but slowly. The other replicas mask it until one of them fails.
  *
- * <p>A write counts only until the loop last saw it outstanding, so a loop that is late to notice a completion blames no disk.
+ * <p>A write counts only until the loop last saw it outstanding, so a loop that is late to notice a completion blames
+ * no disk.
  */
 final class SlowDiskDetector {
     private static final long SLOW_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -35,7 +36,10 @@ final class SlowDiskDetector {
         outstandingNanos = 0;
     }
 
-    /** Returns a fault if three quarters of the writes of the last window were slow. A window lasts until it has enough writes. */
+    /**
+     * Returns a fault if three quarters of the writes of the last window were slow. A window lasts until it has enough
+     * writes.
+     */
     Optional<StorageFault> findFault(long nowNanos) {
         if (nowNanos - windowStartNanos >= WINDOW_NANOS && writeCount >= MIN_WRITE_COUNT) {
             fault = slowWriteCount * 4 >= writeCount * 3 ? createFault() : null;

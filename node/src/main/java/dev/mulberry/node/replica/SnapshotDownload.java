@@ -9,7 +9,10 @@ import dev.mulberry.storage.snapshot.SnapshotChunk;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** Pulls a newly written snapshot from one node into the replica's incoming file. It requests a window of chunks, and stores them in order. */
+/**
+ * Pulls a newly written snapshot from one node into the replica's incoming file. It requests a window of chunks, and
+ * stores them in order.
+ */
 final class SnapshotDownload {
     private static final long OFFER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -39,7 +42,9 @@ final class SnapshotDownload {
     private long requestDeadlineNanos = Loop.NO_DEADLINE;
     private boolean isComplete;
 
-    /** {@code completionListener} gets the last chunk once its write is submitted, and so may submit a read of the file. */
+    /**
+     * {@code completionListener} gets the last chunk once its write is submitted, and so may submit a read of the file.
+     */
     SnapshotDownload(
             Replica replica, SnapshotFile file, int sourceId, Link link, Consumer<SnapshotData> completionListener) {
         this.replica = replica;

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One attempt to bring a replica that is behind the leader's retained log up to a snapshot.
  *
- * <p>An empty replica installs the snapshot at once, and fetches the history afterwards. Any other may hold one of the two copies of a
- * committed entry, which the snapshot would discard, so it first stores the events that it has missed.
+ * <p>An empty replica installs the snapshot at once, and fetches the history afterwards. Any other may hold one of the
+ * two copies of a committed entry, which the snapshot would discard, so it first stores the events that it has missed.
  */
 final class SnapshotFetcher {
 

@@ -13,8 +13,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One group's snapshot on disk. A local checkpoint, a transfer and a removal can overlap; this class orders their writes,
- * so that the file never goes back to an older state. Callbacks run on the loop.
+ * One group's snapshot on disk. A local checkpoint, a transfer and a removal can overlap; this class orders their
+ * writes, so that the file never goes back to an older state. Callbacks run on the loop.
  */
 final class SnapshotFile {
     private final int group;
@@ -49,7 +49,10 @@ final class SnapshotFile {
         return image;
     }
 
-    /** Records that {@link #load} met a read error. The file stays until it is replaced, or until {@link #deleteIfUnreadable}. */
+    /**
+     * Records that {@link #load} met a read error. The file stays until it is replaced, or until
+     * {@link #deleteIfUnreadable}.
+     */
     void markUnreadable() {
         isUnreadable = true;
     }

@@ -6,10 +6,12 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Chooses which node a replica asks for which missing events. Each node may lack other events, and some may be lost on all of them.
+ * Chooses which node a replica asks for which missing events. Each node may lack other events, and some may be lost on
+ * all of them.
  *
- * <p>A <em>round</em> offers the ranges, most urgent first, to every source. A refusal costs one round trip. A timeout excludes its source
- * for the rest of the round, and the next round asks that source for another range, so that one unreadable range hides no other.
+ * <p>A <em>round</em> offers the ranges, most urgent first, to every source. A refusal costs one round trip. A timeout
+ * excludes its source for the rest of the round, and the next round asks that source for another range, so that one
+ * unreadable range hides no other.
  */
 final class SourceRotation {
     record Attempt(int sourceId, HistoryRange range) {}
@@ -18,7 +20,10 @@ final class SourceRotation {
     private final Set<Attempt> timedOutAttempts = new HashSet<>();
     private final Set<Integer> excludedSourceIds = new HashSet<>();
 
-    /** Returns the first of {@code ranges} that one of {@code sourceIds} may still supply, or nothing at the end of the round. */
+    /**
+     * Returns the first of {@code ranges} that one of {@code sourceIds} may still supply, or nothing at the end of the
+     * round.
+     */
     Optional<Attempt> findNextAttempt(List<Integer> sourceIds, List<HistoryRange> ranges) {
         for (HistoryRange range : ranges) {
             for (int sourceId : sourceIds) {

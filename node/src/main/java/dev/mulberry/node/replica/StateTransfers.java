@@ -13,7 +13,9 @@ import dev.mulberry.node.replica.TransferMessage.SnapshotRequest;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** One replica's exchange of snapshots and history with its peers. It serves theirs, and fetches one snapshot at a time. */
+/**
+ * One replica's exchange of snapshots and history with its peers. It serves theirs, and fetches one snapshot at a time.
+ */
 final class StateTransfers {
     private final Replica replica;
     private final ReplicaHost host;
@@ -53,7 +55,10 @@ final class StateTransfers {
         return fetcher != null || crossSite.hasDownload();
     }
 
-    /** Handles a message from another site. Anyone there may read this replica's state, but only a current source may add to it. */
+    /**
+     * Handles a message from another site. Anyone there may read this replica's state, but only a current source may
+     * add to it.
+     */
     void onRemoteMessage(int senderId, @Nullable TransferMessage message, long nowNanos) {
         if (message == null) {
             replica.incrementCounter("malformed_messages");

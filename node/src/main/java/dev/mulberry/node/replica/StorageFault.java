@@ -6,7 +6,10 @@ package dev.mulberry.node.replica;
  * @param description a sentence that says what is wrong and what to do
  */
 public record StorageFault(Kind kind, String description) {
-    /** What has failed. A slow disk and an archive's failure leave the node ready, and so does the incomplete history of a whole site. */
+    /**
+     * What has failed. A slow disk and an archive's failure leave the node ready, and so does the incomplete history of
+     * a whole site.
+     */
     public enum Kind {
         DISK_STALLED,
         HISTORY_DAMAGED,

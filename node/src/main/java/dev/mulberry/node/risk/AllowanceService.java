@@ -20,8 +20,9 @@ import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * On a shard's leader, sends the engine's allowance messages and proposes those that arrive. It holds no state of its own, so a new
- * leader continues from the engine's. It also has the engine fetch each firm's first allowance of a day before an order needs it.
+ * On a shard's leader, sends the engine's allowance messages and proposes those that arrive. It holds no state of its
+ * own, so a new leader continues from the engine's. It also has the engine fetch each firm's first allowance of a day
+ * before an order needs it.
  */
 public final class AllowanceService implements ShardService {
     private static final long SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -67,7 +68,10 @@ public final class AllowanceService implements ShardService {
         return false;
     }
 
-    /** These messages are rare, so each goes to all nodes of {@code site} instead of to a leader that would have to be tracked. */
+    /**
+     * These messages are rare, so each goes to all nodes of {@code site} instead of to a leader that would have to be
+     * tracked.
+     */
     @Override
     public void onAllowanceMessage(int site, int shardId, DirectBuffer allowanceCommand) {
         messageEncoder

@@ -23,7 +23,8 @@ public record FirmPage(String date, String timeZone, List<String> siteNames, int
      * One site's part.
      *
      * @param available what it can still fill without another site
-     * @param replacementDay whether {@code used} may lack fills of this day from before the site was replaced or restored
+     * @param replacementDay whether {@code used} may lack fills of this day from before the site was replaced or
+     *     restored
      */
     public record SiteUsage(long used, long available, boolean replacementDay) {}
 
@@ -44,7 +45,9 @@ public record FirmPage(String date, String timeZone, List<String> siteNames, int
             return usageBySite.values().stream().mapToLong(SiteUsage::used).sum();
         }
 
-        /** Returns the limit less the day's fills, unless the fills of one of the {@code siteCount} sites are unknown. */
+        /**
+         * Returns the limit less the day's fills, unless the fills of one of the {@code siteCount} sites are unknown.
+         */
         public OptionalLong computeRemaining(int siteCount) {
             return usageBySite.size() == siteCount
                             && usageBySite.values().stream().noneMatch(SiteUsage::replacementDay)

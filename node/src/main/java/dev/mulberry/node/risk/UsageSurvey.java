@@ -34,7 +34,9 @@ import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 
-/** Serves {@code firms.list}: each node sums the shards that it leads, and the asked node sums the nodes of each site. */
+/**
+ * Serves {@code firms.list}: each node sums the shards that it leads, and the asked node sums the nodes of each site.
+ */
 public final class UsageSurvey implements LoopService {
     private static final String NODE_COMMAND = "node.firm-usage";
     private static final int PAGE_SIZE = 1000;

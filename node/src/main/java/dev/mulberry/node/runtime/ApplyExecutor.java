@@ -1,8 +1,8 @@
 package dev.mulberry.node.runtime;
 
 /**
- * The thread on which a shard loop's followers apply their entries. It may get no CPU time, so a job consists of short steps, and
- * the loop can take it back between any two of them.
+ * The thread on which a shard loop's followers apply their entries. It may get no CPU time, so a job consists of short
+ * steps, and the loop can take it back between any two of them.
  */
 @FunctionalInterface
 public interface ApplyExecutor {
@@ -19,8 +19,8 @@ public interface ApplyExecutor {
     @FunctionalInterface
     interface Submission {
         /**
-         * Waits for a step that is running, and prevents all further calls to the job. Returns false, and has no effect, if the
-         * caller is that step.
+         * Waits for a step that is running, and prevents all further calls to the job. Returns false, and has no
+         * effect, if the caller is that step.
          */
         boolean revokeJob();
     }

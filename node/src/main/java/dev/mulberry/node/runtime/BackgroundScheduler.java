@@ -5,12 +5,13 @@ import dev.mulberry.engine.state.WorkBudget;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Runs the work of one loop that no order waits for, such as replays, queries and sweeps. It takes one short slice of each iteration,
- * and in the long run a third of the loop's time. Owners of jobs share that time equally. See journal/decisions/background-share.md.
+ * Runs the work of one loop that no order waits for, such as replays, queries and sweeps. It takes one short slice of
+ * each iteration, and in the long run a third of the loop's time. Owners of jobs share that time equally. See
+ * journal/decisions/background-share.md.
  *
- * <p>A job costs its measured time, or {@link #NANOS_PER_ROW} for each row that it has spent if that is more. The rows make the limits
- * hold in virtual time, and the measurement makes them hold on a slow host. A job is never interrupted, so one that has more than a slice
- * of work must add its remainder as a new job.
+ * <p>A job costs its measured time, or {@link #NANOS_PER_ROW} for each row that it has spent if that is more. The rows
+ * make the limits hold in virtual time, and the measurement makes them hold on a slow host. A job is never interrupted,
+ * so one that has more than a slice of work must add its remainder as a new job.
  */
 public final class BackgroundScheduler {
     public static final long NANOS_PER_ROW = 80;
@@ -37,7 +38,10 @@ public final class BackgroundScheduler {
     /** The time by which the share has paid for all work so far. No job starts before it. */
     private long paidUntilNanos = Long.MIN_VALUE;
 
-    /** The time from which the jobs that the previous slice left could have run, or {@link Loop#NO_DEADLINE} if it left none. */
+    /**
+     * The time from which the jobs that the previous slice left could have run, or {@link Loop#NO_DEADLINE} if it left
+     * none.
+     */
     private long readyNanos = Loop.NO_DEADLINE;
 
     /** The cost of the work since the previous {@link #poll} ended. */
@@ -58,7 +62,10 @@ public final class BackgroundScheduler {
         return scheduler.hasJobs();
     }
 
-    /** Queues a job behind those of {@code ownerId}, which is an account id, or a negative number for work of the node itself. */
+    /**
+     * Queues a job behind those of {@code ownerId}, which is an account id, or a negative number for work of the node
+     * itself.
+     */
     public void addJob(int ownerId, Runnable job) {
         scheduler.addJob(ownerId, job);
     }
@@ -73,13 +80,18 @@ public final class BackgroundScheduler {
         }
     }
 
-    /** Lets only the slices limit the jobs of the next {@link #FAILOVER_NANOS}, because a failed node's sessions wait for their replays. */
+    /**
+     * Lets only the slices limit the jobs of the next {@link #FAILOVER_NANOS}, because a failed node's sessions wait
+     * for their replays.
+     */
     public void beginFailover() {
         paidUntilNanos = timeSource.getMonotonicNanos();
         failoverEndNanos = paidUntilNanos + FAILOVER_NANOS;
     }
 
-    /** Charges the running job. Outside a job, it charges background work that could not wait, and so delays later jobs. */
+    /**
+     * Charges the running job. Outside a job, it charges background work that could not wait, and so delays later jobs.
+     */
     public void spendRows(long rowCount) {
         if (jobRunning) {
             budget.spendRows(rowCount);
@@ -89,8 +101,8 @@ public final class BackgroundScheduler {
     }
 
     /**
-     * Runs the rest of this iteration's slice, and returns the next deadline. After any job that is the present, so that the loop sends
-     * the job's output. Call once per iteration, after the work that orders wait for.
+     * Runs the rest of this iteration's slice, and returns the next deadline. After any job that is the present, so
+     * that the loop sends the job's output. Call once per iteration, after the work that orders wait for.
      */
     public long poll() {
         long deadlineNanos = scheduler.hasJobs() ? runSlice() : Loop.NO_DEADLINE;

@@ -1,8 +1,9 @@
 package dev.mulberry.node.runtime;
 
 /**
- * The kinds of a node's own work in a shard loop's {@link BackgroundScheduler}. Each kind is one owner, however many shards do it. No
- * client waits for this work, so its cost rises with the node's load, and its share falls from a third of the loop to a 24th.
+ * The kinds of a node's own work in a shard loop's {@link BackgroundScheduler}. Each kind is one owner, however many
+ * shards do it. No client waits for this work, so its cost rises with the node's load, and its share falls from a third
+ * of the loop to a 24th.
  */
 public enum BackgroundWork {
     BACKLOG_IMPORT,

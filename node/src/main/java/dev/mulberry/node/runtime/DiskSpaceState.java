@@ -45,12 +45,16 @@ public final class DiskSpaceState {
         this.importPaused = importPaused;
     }
 
-    /** Like {@link #isDiskNearlyFull()}, but also if that holds for a follower without which this leader cannot commit. */
+    /**
+     * Like {@link #isDiskNearlyFull()}, but also if that holds for a follower without which this leader cannot commit.
+     */
     public boolean isShardDiskNearlyFull(int shardId) {
         return diskNearlyFull || followerDiskSpaceByGroup.get(shardId) != DiskSpace.SUFFICIENT;
     }
 
-    /** Like {@link #isImportPaused()}, but also if that holds for a follower without which this leader cannot commit. */
+    /**
+     * Like {@link #isImportPaused()}, but also if that holds for a follower without which this leader cannot commit.
+     */
     public boolean isShardImportPaused(int shardId) {
         return importPaused || followerDiskSpaceByGroup.get(shardId) == DiskSpace.CRITICAL;
     }

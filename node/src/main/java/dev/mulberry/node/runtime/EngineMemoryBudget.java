@@ -10,13 +10,15 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides the engine memory among the accounts and the engines of one node. Its size may differ between replicas, so a leader
- * asks before it proposes a request, and the engines never do. Thread-safe. See journal/decisions/engine-memory.md.
+ * Divides the engine memory among the accounts and the engines of one node. Its size may differ between replicas, so a
+ * leader asks before it proposes a request, and the engines never do. Thread-safe. See
+ * journal/decisions/engine-memory.md.
  *
- * <p>A posting, a waiting order of any site and a pending request each take a row. An account may add a row while it holds
- * fewer than the node has left. One account thus gets half of the limit, and there is always room for a smaller one. Cancels
- * can exceed that half, so the pending rows of other accounts count only beyond {@link #UNCOUNTED_PENDING_FACTOR}. A cancelled posting is
- * a pending row too: it stays while a site is partitioned, and must not keep its dealer from posting the replacement.
+ * <p>A posting, a waiting order of any site and a pending request each take a row. An account may add a row while it
+ * holds fewer than the node has left. One account thus gets half of the limit, and there is always room for a smaller
+ * one. Cancels can exceed that half, so the pending rows of other accounts count only beyond
+ * {@link #UNCOUNTED_PENDING_FACTOR}. A cancelled posting is a pending row too: it stays while a site is partitioned,
+ * and must not keep its dealer from posting the replacement.
  */
 public final class EngineMemoryBudget {
     /** A row takes up to 336 bytes. Rows and retained requests each get half of the memory. */
@@ -27,15 +29,18 @@ public final class EngineMemoryBudget {
 
     private static final int GUARANTEED_ROWS_PER_ACCOUNT = 16;
 
-    /** Free rows that share a page with a live one are reused only within their table, so the tables together may exceed the limit by this factor. */
+    /**
+     * Free rows that share a page with a live one are reused only within their table, so the tables together may exceed
+     * the limit by this factor.
+     */
     private static final int ALLOCATION_FACTOR = 2;
 
     /** A posting that is cancelled by a mass cancel and singly has a row for each, and one in the overflow table. */
     private static final int PENDING_ROWS_PER_TARGET = 3;
 
     /**
-     * Pending rows beyond this multiple of the limit count against every request. A check with an {@code extraRowCount} of at
-     * most the limit admits none beyond it.
+     * Pending rows beyond this multiple of the limit count against every request. A check with an {@code extraRowCount}
+     * of at most the limit admits none beyond it.
      */
     private static final int UNCOUNTED_PENDING_FACTOR = PENDING_ROWS_PER_TARGET + 2;
 
@@ -48,7 +53,9 @@ public final class EngineMemoryBudget {
     /** Accounts with few retained requests may exceed the limit by this fraction. */
     private static final int REQUEST_ALLOWANCE_DIVISOR = 4;
 
-    /** A refresh takes a loop 250 µs. At 500,000 new rows a second, its interval lets the totals miss 3% of the limit. */
+    /**
+     * A refresh takes a loop 250 µs. At 500,000 new rows a second, its interval lets the totals miss 3% of the limit.
+     */
     private static final long REFRESH_NANOS_PER_ROW = 60;
 
     private static final long MIN_REFRESH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -77,7 +84,9 @@ public final class EngineMemoryBudget {
     private volatile long allocatedRowCount;
     private volatile long retainedRequestCount;
 
-    /** For each account that goes on sending beyond its allowance, the requests that it retained when it reached that. */
+    /**
+     * For each account that goes on sending beyond its allowance, the requests that it retained when it reached that.
+     */
     private final Map<Integer, Long> allowedCountsByAccountId = new ConcurrentHashMap<>();
 
     /** The retained requests of those accounts beyond their allowances. */
@@ -94,7 +103,9 @@ public final class EngineMemoryBudget {
         enginesByShard.set(shardId, engine);
     }
 
-    /** Sums the engines' counts again if the totals, which the other methods use, are older than the refresh interval. */
+    /**
+     * Sums the engines' counts again if the totals, which the other methods use, are older than the refresh interval.
+     */
     public void refreshTotals(long nowNanos) {
         if (nowNanos < nextRefreshNanos) {
             return;
@@ -140,7 +151,10 @@ public final class EngineMemoryBudget {
         return table.getCount() < smallTableRowCount;
     }
 
-    /** Checks one more row of the account in {@code table}, against a limit that is raised by {@code extraRowCount}, which only pending requests get. */
+    /**
+     * Checks one more row of the account in {@code table}, against a limit that is raised by {@code extraRowCount},
+     * which only pending requests get.
+     */
     public Verdict checkRow(int accountId, RowPool table, long extraRowCount) {
         // Against a raised limit, only the pending requests that a known target can explain are uncounted.
         long maxUncountedRowCount = extraRowCount > 0
@@ -165,8 +179,9 @@ public final class EngineMemoryBudget {
     }
 
     /**
-     * Returns false if the node retains its limit of requests, {@code engine} more than its even share, and the account more than
-     * is left of the allowance. Cancels are never refused, so an account's excess does not count against the others.
+     * Returns false if the node retains its limit of requests, {@code engine} more than its even share, and the account
+     * more than is left of the allowance. Cancels are never refused, so an account's excess does not count against the
+     * others.
      */
     public boolean hasRoomForRequest(EngineMemory engine, int accountId) {
         if (retainedRequestCount < requestLimit
@@ -189,7 +204,10 @@ public final class EngineMemoryBudget {
         }
     }
 
-    /** Omits the cancelled postings and their cancels, as far as an account needs that to replace all of its postings once. */
+    /**
+     * Omits the cancelled postings and their cancels, as far as an account needs that to replace all of its postings
+     * once.
+     */
     private long countAccountRows(int accountId) {
         long rowCount = sumAccountCounts(accountId, RowMeter::getAccountRowCount);
         long cancelledCount = sumAccountCounts(accountId, RowMeter::getAccountCancelledPostingCount);

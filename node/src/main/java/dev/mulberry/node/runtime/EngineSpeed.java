@@ -3,8 +3,9 @@ package dev.mulberry.node.runtime;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Measures how much longer than {@link BackgroundScheduler#NANOS_PER_ROW} one loop's engines take for a row. Large tables, code that is not
- * compiled yet and a shortage of CPUs each make that several times as long, and work that is paid for in advance must cost what it will take.
+ * Measures how much longer than {@link BackgroundScheduler#NANOS_PER_ROW} one loop's engines take for a row. Large
+ * tables, code that is not compiled yet and a shortage of CPUs each make that several times as long, and work that is
+ * paid for in advance must cost what it will take.
  */
 public final class EngineSpeed {
     /** The time of a smaller entry is mostly its fixed cost. */

@@ -7,16 +7,19 @@ import java.util.PriorityQueue;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
- * Shares one loop's {@link WorkBudget} among accounts, by start-time fair queueing. A job spends its rows from that budget, and the
- * next job is the oldest of the account that has spent least. An account with little work therefore waits for one job at most,
- * however many the others have queued. Callers bound the number of jobs and the rows of each.
+ * Shares one loop's {@link WorkBudget} among accounts, by start-time fair queueing. A job spends its rows from that
+ * budget, and the next job is the oldest of the account that has spent least. An account with little work therefore
+ * waits for one job at most, however many the others have queued. Callers bound the number of jobs and the rows of
+ * each.
  */
 public final class FairScheduler {
     private static final class AccountQueue {
         final ArrayDeque<Runnable> jobs = new ArrayDeque<>();
         int accountId;
 
-        /** The rows that the account has spent, counted from the scheduler's virtual time when its first job was added. */
+        /**
+         * The rows that the account has spent, counted from the scheduler's virtual time when its first job was added.
+         */
         long virtualTime;
 
         long sequence;
@@ -58,7 +61,10 @@ public final class FairScheduler {
         }
     }
 
-    /** Runs one job, whatever is left of the budget. It costs {@link WorkBudget#ROWS_PER_STEP} besides the rows that it spends. */
+    /**
+     * Runs one job, whatever is left of the budget. It costs {@link WorkBudget#ROWS_PER_STEP} besides the rows that it
+     * spends.
+     */
     public void runNextJob() {
         AccountQueue queue = waitingQueues.remove();
         virtualTime = queue.virtualTime;

@@ -34,8 +34,8 @@ public final class LocalSiteState {
     }
 
     /**
-     * Returns the incarnation that this node's site was bootstrapped as. It is set before the node replicates anything. A
-     * replacement site that release 0.1.0 created has 0 here, and its incarnation only in its logs.
+     * Returns the incarnation that this node's site was bootstrapped as. It is set before the node replicates anything.
+     * A replacement site that release 0.1.0 created has 0 here, and its incarnation only in its logs.
      */
     public int getSiteIncarnation() {
         return siteIncarnation;
@@ -72,7 +72,9 @@ public final class LocalSiteState {
         return siteRulesVersion;
     }
 
-    /** Returns false while a new cluster or a replacement site may need newer rules than {@link #getSiteRulesVersion}. */
+    /**
+     * Returns false while a new cluster or a replacement site may need newer rules than {@link #getSiteRulesVersion}.
+     */
     public boolean isRulesVersionKnown() {
         return siteRulesVersion == EntryWriter.MAX_RULES_VERSION
                 || (siteIncarnation == 0 ? !bootstrapUndecided : rulesVersionReported);

@@ -9,8 +9,8 @@ public interface LogSchedule {
     void requestWrite();
 
     /**
-     * Lets the wait after the current poll ignore input and future deadlines until the log completes its write, and at most until
-     * {@code untilNanos}.
+     * Lets the wait after the current poll ignore input and future deadlines until the log completes its write, and at
+     * most until {@code untilNanos}.
      */
     void deferInput(long untilNanos);
 }

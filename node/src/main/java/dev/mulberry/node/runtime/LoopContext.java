@@ -40,13 +40,16 @@ public interface LoopContext {
     default void recordDuration(Stage stage, long durationNanos) {}
 
     /**
-     * Tells the flight recorder that a leader has applied an entry that a client awaits. The entry's events are among those from
-     * {@code firstIndex} to {@code lastIndex} in the shard's local origin log.
+     * Tells the flight recorder that a leader has applied an entry that a client awaits. The entry's events are among
+     * those from {@code firstIndex} to {@code lastIndex} in the shard's local origin log.
      */
     default void traceEntry(
             int shard, long firstIndex, long lastIndex, long arrivalNanos, long proposalNanos, long appliedNanos) {}
 
-    /** Tells the flight recorder that a gateway has reported an order's first fill, the event {@code index} of the local origin log. */
+    /**
+     * Tells the flight recorder that a gateway has reported an order's first fill, the event {@code index} of the local
+     * origin log.
+     */
     default void traceFill(int shard, long index, long arrivalNanos, long reportNanos) {}
 
     /** Returns the recent fraction of time, from 0 to 1, for which the busiest loop of this node had work. */
@@ -55,8 +58,8 @@ public interface LoopContext {
     }
 
     /**
-     * Returns how far work that no first answer waits for should be postponed and batched: from 0 on a node with time to spare, to
-     * 1 on one that needs its time for orders.
+     * Returns how far work that no first answer waits for should be postponed and batched: from 0 on a node with time
+     * to spare, to 1 on one that needs its time for orders.
      */
     default double getLoadPressure() {
         return getBusyPressure();

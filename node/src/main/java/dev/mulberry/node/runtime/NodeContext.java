@@ -107,8 +107,9 @@ public final class NodeContext {
     }
 
     /**
-     * Returns whether a name that {@code data} lacks may be reported as nonexistent. That is false until the node has loaded its
-     * site's changes, while its control lease is expired, and if {@code data} has been replaced since the caller read it.
+     * Returns whether a name that {@code data} lacks may be reported as nonexistent. That is false until the node has
+     * loaded its site's changes, while its control lease is expired, and if {@code data} has been replaced since the
+     * caller read it.
      */
     public boolean isReferenceDataCurrent(ReferenceData data) {
         return !controlLeaseExpired && data.isLoaded() && data.getVersion() == referenceData.getVersion();
@@ -123,7 +124,9 @@ public final class NodeContext {
         this.referenceData = referenceData;
     }
 
-    /** Returns the configured hash for the account {@code operator}, which the control loop puts into reference data. */
+    /**
+     * Returns the configured hash for the account {@code operator}, which the control loop puts into reference data.
+     */
     public SecretHash getOperatorSecretHash() {
         return operatorSecretHash;
     }

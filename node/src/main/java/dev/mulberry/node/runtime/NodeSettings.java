@@ -12,13 +12,14 @@ import java.time.Duration;
  * @param bufferScale divides the size of buffers, blocks and tables; 1 in production. The simulator uses a large power
  *     of two, so that a node starts quickly and a short run reaches every limit
  * @param historyRetention how long events stay in the history before they are archived; zero keeps them all
- * @param fastFailureDetection whether a busy leader is replaced after 85 ms of silence instead of 275. That shortens the
- *     stall after a power loss or a cut by 190 ms. It is off because a stalled virtual CPU then causes elections; turn it
- *     on for dedicated machines. See journal/decisions/failure-detection.md
+ * @param fastFailureDetection whether a busy leader is replaced after 85 ms of silence instead of 275. That shortens
+ *     the stall after a power loss or a cut by 190 ms. It is off because a stalled virtual CPU then causes elections;
+ *     turn it on for dedicated machines. See journal/decisions/failure-detection.md
  * @param heapBytes the size of the Java heap, from which the limits on clients' memory follow
  * @param engineBytes the native memory of the engines, from which the limits on rows and retained requests follow
- * @param compressHistory whether history blocks are also compressed. That saves 40% of their disk space. It is off because
- *     it triples the CPU time of writing them; turn it on where disk is scarcer than cores. See journal/decisions/history-files.md
+ * @param compressHistory whether history blocks are also compressed. That saves 40% of their disk space. It is off
+ *     because it triples the CPU time of writing them; turn it on where disk is scarcer than cores. See
+ *     journal/decisions/history-files.md
  */
 public record NodeSettings(
         int shardLoopCount,

@@ -11,7 +11,9 @@ public final class NodeStateSetting {
         return KEY_PREFIX + NodeId.formatName(nodeId);
     }
 
-    /** Returns whether an operator has removed {@code nodeId}, by a command or from the cluster file of {@code context}. */
+    /**
+     * Returns whether an operator has removed {@code nodeId}, by a command or from the cluster file of {@code context}.
+     */
     public static boolean isRemoved(NodeContext context, int nodeId) {
         return "removed".equals(context.getReferenceData().getSettings().get(formatKey(nodeId)))
                 || !context.getTopology().getNodeIds().contains(nodeId);

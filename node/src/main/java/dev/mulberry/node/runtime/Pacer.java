@@ -4,9 +4,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 
 /**
- * Spaces a loop's batches, each of which costs system calls, packets and wake-ups whatever its size. The first batch after a pause
- * is not delayed. The interval is a fraction of the time that a batch takes to be answered, so it adds little to the latency, and
- * batches grow by themselves on a slow host or network. See journal/decisions/loop-scheduling.md.
+ * Spaces a loop's batches, each of which costs system calls, packets and wake-ups whatever its size. The first batch
+ * after a pause is not delayed. The interval is a fraction of the time that a batch takes to be answered, so it adds
+ * little to the latency, and batches grow by themselves on a slow host or network. See
+ * journal/decisions/loop-scheduling.md.
  */
 public final class Pacer {
     private static final long MIN_INTERVAL_NANOS = 50_000;

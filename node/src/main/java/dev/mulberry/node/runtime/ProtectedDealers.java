@@ -15,8 +15,8 @@ import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes the value that protected dealers trade from the shards that this node leads to its control loop, and the site's triggers
- * both ways. Thread-safe.
+ * Passes the value that protected dealers trade from the shards that this node leads to its control loop, and the
+ * site's triggers both ways. Thread-safe.
  */
 public final class ProtectedDealers {
     /** The control loop is woken as soon as this fraction of a dealer's limit is uncollected. */

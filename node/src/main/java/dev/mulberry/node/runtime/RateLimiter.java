@@ -4,7 +4,9 @@ import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Limits a rate, such as that of one account's requests on one node, by the generic cell rate algorithm. Thread-safe. */
+/**
+ * Limits a rate, such as that of one account's requests on one node, by the generic cell rate algorithm. Thread-safe.
+ */
 public final class RateLimiter {
     /** When the requests admitted so far would have ended, had they been sent at exactly the limit. */
     private final AtomicLong scheduledNanos = new AtomicLong(Long.MIN_VALUE);

@@ -6,8 +6,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Gives the logons of an account different residues for their request ids, without asking another node. The cluster's nodes
- * divide the residues, and each assigns its own in rotation. Thread-safe.
+ * Gives the logons of an account different residues for their request ids, without asking another node. The cluster's
+ * nodes divide the residues, and each assigns its own in rotation. Thread-safe.
  */
 final class RequestIdSlots {
     private final Map<Integer, Integer> logonCountsByAccountId = new ConcurrentHashMap<>();

@@ -6,7 +6,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** The immutable shape of a cluster: its sites, its shard count and the nodes that currently belong to it, with their zones. */
+/**
+ * The immutable shape of a cluster: its sites, its shard count and the nodes that currently belong to it, with their
+ * zones.
+ */
 public final class Topology {
     public static final int MAX_SHARD_COUNT = Protocol.MAX_SHARD_COUNT;
 
@@ -65,8 +68,8 @@ public final class Topology {
     }
 
     /**
-     * Returns the most voters that {@code group} has in a site of {@code nodeCount} nodes. Every shard depends on the control
-     * group, so in a large site that survives two failures, like the shards that do not have both nodes.
+     * Returns the most voters that {@code group} has in a site of {@code nodeCount} nodes. Every shard depends on the
+     * control group, so in a large site that survives two failures, like the shards that do not have both nodes.
      */
     public int computeMaxVoterCount(int group, int nodeCount) {
         return group == CONTROL_GROUP && replicaCount > 1 && nodeCount >= LARGE_SITE_CONTROL_VOTER_COUNT
@@ -74,7 +77,10 @@ public final class Topology {
                 : replicaCount;
     }
 
-    /** Returns how many voters {@code group} has on {@code siteNodeIds}. It gets no extra voters that would make it depend on one zone. */
+    /**
+     * Returns how many voters {@code group} has on {@code siteNodeIds}. It gets no extra voters that would make it
+     * depend on one zone.
+     */
     public int computeVoterCount(int group, List<Integer> siteNodeIds) {
         int maxCount = computeMaxVoterCount(group, siteNodeIds.size());
         return maxCount > replicaCount
@@ -102,9 +108,9 @@ public final class Topology {
 
     /**
      * Returns the voters of {@code group} when {@code site} is created with these nodes, the preferred leader first.
-     * Consecutive shards start on consecutive nodes of alternating zones, which spreads replicas and leaders evenly. Every second pass over
-     * the nodes starts one node later: otherwise a loop count that divides the node count puts all of a node's leaders on
-     * one loop.
+     * Consecutive shards start on consecutive nodes of alternating zones, which spreads replicas and leaders evenly.
+     * Every second pass over the nodes starts one node later: otherwise a loop count that divides the node count puts
+     * all of a node's leaders on one loop.
      */
     public int[] getInitialVoters(int site, int group) {
         List<Integer> siteNodeIds = getNodeIds(site);

@@ -3,8 +3,8 @@ package dev.mulberry.node.runtime;
 import java.util.Objects;
 
 /**
- * A queue of tuples with a fixed number of {@code long} columns, in one growing array. It restarts at the front of the array
- * whenever it is empty, so a queue that is usually short keeps to the same cache lines.
+ * A queue of tuples with a fixed number of {@code long} columns, in one growing array. It restarts at the front of the
+ * array whenever it is empty, so a queue that is usually short keeps to the same cache lines.
  */
 public final class TupleQueue {
     private static final int INITIAL_TUPLE_COUNT = 4;

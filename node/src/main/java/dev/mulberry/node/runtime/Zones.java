@@ -46,7 +46,9 @@ public record Zones(Map<Integer, String> namesByNodeId) {
                 && findCriticalZone(chooseNodes(nodeIds, voterCount)).isEmpty();
     }
 
-    /** Returns the earliest {@code nodeCount} of {@code nodeIds} that are spread over the zones as evenly as possible. */
+    /**
+     * Returns the earliest {@code nodeCount} of {@code nodeIds} that are spread over the zones as evenly as possible.
+     */
     List<Integer> chooseNodes(List<Integer> nodeIds, int nodeCount) {
         return interleaveZones(nodeIds).subList(0, nodeCount);
     }

@@ -5,11 +5,12 @@ import dev.mulberry.node.runtime.BackgroundScheduler;
 import dev.mulberry.node.runtime.BackgroundWork;
 
 /**
- * The rows of background work that one user in a shard's leader may start. A job cannot do such work itself, because most of it is done
- * when a command is applied. A job of the loop's {@link BackgroundScheduler} therefore pays for the work in advance, and grants credit.
+ * The rows of background work that one user in a shard's leader may start. A job cannot do such work itself, because
+ * most of it is done when a command is applied. A job of the loop's {@link BackgroundScheduler} therefore pays for the
+ * work in advance, and grants credit.
  *
- * <p>A grant also waits until all but the last few have been applied. A slow follower or disk, or a queue of orders, thus slows the work,
- * and an order waits behind a bounded amount of it. See journal/decisions/background-share.md.
+ * <p>A grant also waits until all but the last few have been applied. A slow follower or disk, or a queue of orders,
+ * thus slows the work, and an order waits behind a bounded amount of it. See journal/decisions/background-share.md.
  */
 public final class BackgroundCredit {
     /** One slice of the scheduler. */

@@ -21,20 +21,23 @@ import org.agrona.DirectBuffer;
 /**
  * Turns the commands that a shard's leader receives during one poll into one log entry, and gives it its time.
  *
- * <p>An entry carries two times. The wall time, checked for every entry, becomes the events' timestamps. Timers use
- * the <em>shard time</em> instead, which each leader continues on its monotonic clock, because wall clocks may differ by
- * 600 ms from one leader to the next. The header also has reference time and the silence of each other site, from which the engine
- * decides whether a deadline has passed, however long the shard had no leader.
+ * <p>An entry carries two times. The wall time, checked for every entry, becomes the events' timestamps. Timers use the
+ * <em>shard time</em> instead, which each leader continues on its monotonic clock, because wall clocks may differ by
+ * 600 ms from one leader to the next. The header also has reference time and the silence of each other site, from which
+ * the engine decides whether a deadline has passed, however long the shard had no leader.
  *
- * <p>A checkpoint writes a group's unapplied entries again. If they filled the write-ahead log, no checkpoint could free
- * it, and a new leader could not write the entry that commits them. So entries beyond the shard's part of the log are
- * held here. Callers bound them through {@link #getUnappliedBytes}.
+ * <p>A checkpoint writes a group's unapplied entries again. If they filled the write-ahead log, no checkpoint could
+ * free it, and a new leader could not write the entry that commits them. So entries beyond the shard's part of the log
+ * are held here. Callers bound them through {@link #getUnappliedBytes}.
  */
 final class EntryProposer {
     /** Bounds the time that applying one entry takes. */
     private static final int MAX_ENTRY_BYTES = 16 * 1024;
 
-    /** The same for an entry that no client awaits, which should fit into the loop's idle time. A larger command has an entry alone. */
+    /**
+     * The same for an entry that no client awaits, which should fit into the loop's idle time. A larger command has an
+     * entry alone.
+     */
     private static final int MAX_DEFERRED_ENTRY_BYTES = 4 * 1024;
 
     /** Such a command, as a confirmed index, takes less time than an entry of its own would. */
@@ -42,7 +45,9 @@ final class EntryProposer {
 
     private static final long STAMPING_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    /** A new leader continues from the last entry's shard time, which measures how long a mass cancel has been deferred. */
+    /**
+     * A new leader continues from the last entry's shard time, which measures how long a mass cancel has been deferred.
+     */
     private static final long DEFERRAL_ENTRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** The unapplied entries of all shards together take about this fraction of the write-ahead log at most. */
@@ -82,7 +87,10 @@ final class EntryProposer {
         this.originLogVerified = node.getTopology().getSiteCount() == 1;
     }
 
-    /** Forgets the proposals of an earlier leadership, and continues from the shard time and the rules version of {@code engine}. */
+    /**
+     * Forgets the proposals of an earlier leadership, and continues from the shard time and the rules version of
+     * {@code engine}.
+     */
     void reset(ShardEngine engine) {
         heldEntries.clear();
         entry.reset();
@@ -104,7 +112,10 @@ final class EntryProposer {
         }
     }
 
-    /** Adds any other command. An import gets an entry of its own, which is applied after the answers to the requests before it. */
+    /**
+     * Adds any other command. An import gets an entry of its own, which is applied after the answers to the requests
+     * before it.
+     */
     void addCommand(DirectBuffer command, int offset, int length) {
         boolean startsEntry = firstRequestNanos == 0
                 ? entry.getLength() + length > MAX_DEFERRED_ENTRY_BYTES
@@ -137,8 +148,8 @@ final class EntryProposer {
     }
 
     /**
-     * Proposes the pending commands, or an empty entry if the engine's deadline, given in shard time, has come.
-     * A new rules version is logged at once too, because a later leader may be unable to ask every node for it.
+     * Proposes the pending commands, or an empty entry if the engine's deadline, given in shard time, has come. A new
+     * rules version is logged at once too, because a later leader may be unable to ask every node for it.
      */
     void proposeEntries(long engineDeadlineNanos, long nowNanos) {
         while (!heldEntries.isEmpty() && canPropose()) {

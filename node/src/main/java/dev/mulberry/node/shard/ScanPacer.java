@@ -3,7 +3,10 @@ package dev.mulberry.node.shard;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.node.runtime.BackgroundWork;
 
-/** Lets a leader's entries continue the engine's scans and sweeps only as far as the loop's background share pays for them. */
+/**
+ * Lets a leader's entries continue the engine's scans and sweeps only as far as the loop's background share pays for
+ * them.
+ */
 final class ScanPacer {
     private final Shard shard;
     private final BackgroundCredit credit;
@@ -21,7 +24,10 @@ final class ScanPacer {
                 : engine.getNextDeadlineNanos();
     }
 
-    /** Returns whether the next entry may scan, and charges for it. A short sweep ends in the entry of its command, and costs nothing. */
+    /**
+     * Returns whether the next entry may scan, and charges for it. A short sweep ends in the entry of its command, and
+     * costs nothing.
+     */
     boolean tryAdmitScans() {
         if (!shard.getEngine().hasDueScan()) {
             return true;

@@ -26,7 +26,9 @@ public interface Shard {
     /** Returns the committed state, for reading only. A state transfer replaces it, so do not keep the reference. */
     ShardEngine getEngine();
 
-    /** Returns whether this site is a replacement that has not logged its first event, which acknowledges the history. */
+    /**
+     * Returns whether this site is a replacement that has not logged its first event, which acknowledges the history.
+     */
     default boolean isInInitialImport() {
         int site = getNodeContext().getSite();
         int incarnation = getNodeContext().getSiteState().getSiteIncarnation();
@@ -51,7 +53,9 @@ public interface Shard {
      */
     void propose(DirectBuffer command, int offset, int length);
 
-    /** Like {@link #propose}, for a command whose answer a client awaits. The loop applies it before other shards' work. */
+    /**
+     * Like {@link #propose}, for a command whose answer a client awaits. The loop applies it before other shards' work.
+     */
     default void proposeRequest(DirectBuffer command, int offset, int length) {
         propose(command, offset, length);
     }
@@ -72,7 +76,8 @@ public interface Shard {
     void setAwaitingControlState(boolean awaiting);
 
     /**
-     * Sets, for this leadership, the function from monotonic time to the nanoseconds since the last contact with {@code site}. Each entry carries its result.
+     * Sets, for this leadership, the function from monotonic time to the nanoseconds since the last contact with
+     * {@code site}. Each entry carries its result.
      */
     void setSilenceSource(int site, LongUnaryOperator source);
 

@@ -34,11 +34,16 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 
-/** One shard on this node. Committed entries go to the engine; its events go to the history and then to the services. */
+/**
+ * One shard on this node. Committed entries go to the engine; its events go to the history and then to the services.
+ */
 final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListener {
     private static final long LEADER_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    /** Background work comes in entries of at least this size, or in empty ones. Others are not worth a reading of the clock. */
+    /**
+     * Background work comes in entries of at least this size, or in empty ones. Others are not worth a reading of the
+     * clock.
+     */
     private static final int MIN_TIMED_ENTRY_BYTES = 2048;
 
     private final int shardId;

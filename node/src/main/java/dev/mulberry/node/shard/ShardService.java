@@ -40,14 +40,16 @@ public interface ShardService extends EngineListener {
     default void onPeerDisconnected(int nodeId) {}
 
     /**
-     * Does pending work and returns the next monotonic deadline. It is called by that deadline, and after a message for this
-     * service, a disconnection, a leadership change or {@link Shard#requestPoll}. On a leader it is also called after a
-     * control command and at least every 50 ms.
+     * Does pending work and returns the next monotonic deadline. It is called by that deadline, and after a message for
+     * this service, a disconnection, a leadership change or {@link Shard#requestPoll}. On a leader it is also called
+     * after a control command and at least every 50 ms.
      */
     long poll(long nowNanos);
 
-    /** On a leader, follows applied entries and {@link Shard#raiseConfirmedIndex}, at a time when all shards share the writes to
-     * the gateways. Returns a deadline, which can only advance the next poll. */
+    /**
+     * On a leader, follows applied entries and {@link Shard#raiseConfirmedIndex}, at a time when all shards share the
+     * writes to the gateways. Returns a deadline, which can only advance the next poll.
+     */
     default long publishResults(long nowNanos) {
         return poll(nowNanos);
     }

@@ -5,7 +5,9 @@ import dev.mulberry.node.shard.BackgroundCredit;
 import dev.mulberry.node.shard.Shard;
 import java.util.function.BooleanSupplier;
 
-/** Gives the backlogs of one shard the loop's background share, behind the early cancels that may name their postings. */
+/**
+ * Gives the backlogs of one shard the loop's background share, behind the early cancels that may name their postings.
+ */
 final class BacklogAdmission {
 
     private final CatchUpSpeed speed = new CatchUpSpeed();

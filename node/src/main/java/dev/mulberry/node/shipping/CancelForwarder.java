@@ -18,8 +18,9 @@ import java.util.concurrent.TimeUnit;
  * it has not acknowledged, outside the log and on the live connection, and cancels the targets at once. That is always
  * safe, and a lost message costs only time, since the cancel itself follows in the log.
  *
- * <p>The pending cancels are scanned once, as fast as the {@link EarlyCancelReceiver} acknowledges them, and again only after a loss.
- * Release 0.6.0 acknowledges nothing, so until all sites are upgraded the scan has no window and is repeated every 5 s.
+ * <p>The pending cancels are scanned once, as fast as the {@link EarlyCancelReceiver} acknowledges them, and again only
+ * after a loss. Release 0.6.0 acknowledges nothing, so until all sites are upgraded the scan has no window and is
+ * repeated every 5 s.
  *
  * <p>The receiver logs a mass cancel as its own. That event acknowledges it, so that later scans omit it.
  */
@@ -83,7 +84,9 @@ final class CancelForwarder {
         isActive = isReceiverBehind;
     }
 
-    /** Sets the logs that the receiver requests from this site. The new cancels of the others have not been sent ahead. */
+    /**
+     * Sets the logs that the receiver requests from this site. The new cancels of the others have not been sent ahead.
+     */
     void setRequestedOrigins(int originMask) {
         isCancelScanDue |= (originMask & ~requestedOriginMask) != 0;
         requestedOriginMask = originMask;
@@ -134,7 +137,9 @@ final class CancelForwarder {
         return isActive && !(hasScannedCancels && hasScannedScopes);
     }
 
-    /** Scans as far as the window and the background share allow. Must be called at least once per heartbeat interval. */
+    /**
+     * Scans as far as the window and the background share allow. Must be called at least once per heartbeat interval.
+     */
     void continueScans(long nowNanos) {
         if (!isActive) {
             return;

@@ -2,7 +2,10 @@ package dev.mulberry.node.shipping;
 
 import java.util.concurrent.TimeUnit;
 
-/** Numbers one stream of messages with early cancels. The receiver acknowledges each one in order, so a gap or a timeout shows a loss. */
+/**
+ * Numbers one stream of messages with early cancels. The receiver acknowledges each one in order, so a gap or a timeout
+ * shows a loss.
+ */
 final class CancelWindow {
     static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 

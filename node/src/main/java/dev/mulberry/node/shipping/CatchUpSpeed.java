@@ -1,8 +1,9 @@
 package dev.mulberry.node.shipping;
 
 /**
- * Estimates how fast the background share lets a shard import a backlog, as a multiple of the speed at which it was written. Two sites
- * that import one backlog must stay in step, so each tells the other this speed, and both use the lower.
+ * Estimates how fast the background share lets a shard import a backlog, as a multiple of the speed at which it was
+ * written. Two sites that import one backlog must stay in step, so each tells the other this speed, and both use the
+ * lower.
  */
 final class CatchUpSpeed {
     /** A backlog drains in a seventh of the time that it took to build up: 86 s for ten minutes. */

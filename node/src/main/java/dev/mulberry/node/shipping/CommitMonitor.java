@@ -3,7 +3,10 @@ package dev.mulberry.node.shipping;
 import dev.mulberry.node.shard.Shard;
 import java.util.concurrent.TimeUnit;
 
-/** Detects a leader whose proposals do not commit. Followers whose disks hang still answer its heartbeats, so it keeps leading. */
+/**
+ * Detects a leader whose proposals do not commit. Followers whose disks hang still answer its heartbeats, so it keeps
+ * leading.
+ */
 final class CommitMonitor {
     private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 

@@ -6,8 +6,9 @@ import dev.mulberry.node.shard.Shard;
 import dev.mulberry.node.shipping.codec.Urgency;
 
 /**
- * Chooses the site that a leader asks for {@link Urgency#CONFIRM}, and answers the other sites' requests. One second site
- * confirms a fill, so a confirmation waits for one sending tick and for no other. See journal/decisions/log-shipping.md.
+ * Chooses the site that a leader asks for {@link Urgency#CONFIRM}, and answers the other sites' requests. One second
+ * site confirms a fill, so a confirmation waits for one sending tick and for no other. See
+ * journal/decisions/log-shipping.md.
  */
 final class ConfirmationRequests {
     /** Between equal links each site asks the next, so that each is asked by one and imports once per tick. */

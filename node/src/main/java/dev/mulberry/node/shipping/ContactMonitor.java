@@ -89,7 +89,9 @@ final class ContactMonitor {
         return contactTime.getSilenceNanos(nowNanos);
     }
 
-    /** A site that returns is reachable only once the backlogs are gone, since a quota request would wait behind them. */
+    /**
+     * A site that returns is reachable only once the backlogs are gone, since a quota request would wait behind them.
+     */
     private void reportRoute(SiteLink firstHop, long roundTripNanos, long nowNanos) {
 
         ShardEngine engine = shard.getEngine();

@@ -4,8 +4,8 @@ import dev.mulberry.engine.EntryWriter;
 import java.util.ArrayDeque;
 
 /**
- * The last monotonic time at which one other site is known to have logged nothing that this site lacks. A heartbeat advances it
- * only once the events that it announces are imported, because any of them may be a cancel.
+ * The last monotonic time at which one other site is known to have logged nothing that this site lacks. A heartbeat
+ * advances it only once the events that it announces are imported, because any of them may be a cancel.
  */
 final class ContactTime {
     /** About a minute of heartbeats. Dropping a sample only overstates the silence. */

@@ -1,6 +1,9 @@
 package dev.mulberry.node.shipping;
 
-/** Detects that the events of one stream queue on their link. The round trip cannot show that, because heartbeats overtake them. */
+/**
+ * Detects that the events of one stream queue on their link. The round trip cannot show that, because heartbeats
+ * overtake them.
+ */
 final class DeliveryMonitor {
     private ImportLag lag = new ImportLag();
     private long sentIndex;
@@ -12,8 +15,7 @@ final class DeliveryMonitor {
     }
 
     /**
-     * A delay stays reported while {@code isReceiverBehind}, even if the
-     * receiver has moved the log to its other link.
+     * A delay stays reported while {@code isReceiverBehind}, even if the receiver has moved the log to its other link.
      */
     void recordRequest(LogProgress request, boolean isNewSession, boolean isReceiverBehind, long nowNanos) {
         if (sentIndex > 0 && (isNewSession || request.limitIndex() == 0)) {

@@ -12,15 +12,19 @@ import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * Proposes what the other sites' {@link CancelForwarder}s send to one leadership, each cancel once. New cancels and mass cancels are
- * proposed on arrival. Those of a scan, which can be a million after a partition, wait for the loop's background share, and the
- * backlog waits behind them. A message is acknowledged when its cancels are proposed: a sender starts over with the next leader.
+ * Proposes what the other sites' {@link CancelForwarder}s send to one leadership, each cancel once. New cancels and
+ * mass cancels are proposed on arrival. Those of a scan, which can be a million after a partition, wait for the loop's
+ * background share, and the backlog waits behind them. A message is acknowledged when its cancels are proposed: a
+ * sender starts over with the next leader.
  */
 final class EarlyCancelReceiver {
     /** The engine's rows for a command with two events, and for the imports of those at the other sites. */
     private static final int ROWS_PER_CANCEL = 24;
 
-    /** Four times the windows of both peers. Only release 0.6.0 can exceed it, and that sends a dropped cancel again after 5 s. */
+    /**
+     * Four times the windows of both peers. Only release 0.6.0 can exceed it, and that sends a dropped cancel again
+     * after 5 s.
+     */
     private static final int MAX_QUEUED_BATCH_COUNT = 8 * CancelForwarder.MAX_UNACKNOWLEDGED_COUNT;
 
     private record QueuedBatch(int source, EarlyCancelBatch batch) {}

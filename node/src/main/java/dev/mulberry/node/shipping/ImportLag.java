@@ -3,8 +3,8 @@ package dev.mulberry.node.shipping;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Measures on the monotonic clock how long another site takes to import one origin log. Timestamps cannot show that after clocks were
- * set back, because they then advance by 1 ns per event.
+ * Measures on the monotonic clock how long another site takes to import one origin log. Timestamps cannot show that
+ * after clocks were set back, because they then advance by 1 ns per event.
  */
 final class ImportLag {
     static final long MAX_LAG_SECONDS = 1;

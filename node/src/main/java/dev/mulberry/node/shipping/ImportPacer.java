@@ -5,11 +5,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 
 /**
- * Limits the import of one origin log to a multiple of the speed at which it was written, as the events' own timestamps show it.
- * Every shard therefore gets a part of the node's capacity in proportion to its load, and all finish together.
+ * Limits the import of one origin log to a multiple of the speed at which it was written, as the events' own timestamps
+ * show it. Every shard therefore gets a part of the node's capacity in proportion to its load, and all finish together.
  *
- * <p>Up to {@link CatchUpSpeed#MIN_SPEED}, a backlog is about the load that the site bears on any day, and is never held back. Each
- * event beyond that is background work.
+ * <p>Up to {@link CatchUpSpeed#MIN_SPEED}, a backlog is about the load that the site bears on any day, and is never
+ * held back. Each event beyond that is background work.
  */
 final class ImportPacer {
     /** Longer gaps between events count as this one, so that a sparse log is not imported needlessly slowly. */
@@ -20,7 +20,10 @@ final class ImportPacer {
     /** The wait once the credit is spent, so that a command carries more than a few events. */
     private static final long PAUSE_NANOS = MAX_CREDIT_NANOS / 2;
 
-    /** Like {@link #MAX_GAP_NANOS} at the minimum speed. It exceeds the gaps between the large entries of a saturated origin. */
+    /**
+     * Like {@link #MAX_GAP_NANOS} at the minimum speed. It exceeds the gaps between the large entries of a saturated
+     * origin.
+     */
     private static final long MAX_GUARANTEED_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final LongPredicate backgroundShare;
@@ -47,7 +50,10 @@ final class ImportPacer {
         limitIndex = Long.MAX_VALUE;
     }
 
-    /** Sets the speed, and a limit where a site that has {@code otherCopy} will be after {@code leadNanos} at that speed. */
+    /**
+     * Sets the speed, and a limit where a site that has {@code otherCopy} will be after {@code leadNanos} at that
+     * speed.
+     */
     void followSite(float newSpeed, LogProgress otherCopy, long leadNanos) {
         speed = newSpeed;
         long logNanos = (long) ((double) leadNanos * speed);
@@ -60,15 +66,18 @@ final class ImportPacer {
     }
 
     /**
-     * Drops the credit of a time with nothing to import. Credit since {@code dueNanos}, when this round should have run, is
-     * kept: a saturated loop polls so rarely that the import would otherwise fall behind for good.
+     * Drops the credit of a time with nothing to import. Credit since {@code dueNanos}, when this round should have
+     * run, is kept: a saturated loop polls so rarely that the import would otherwise fall behind for good.
      */
     void limitCredit(long dueNanos) {
         spentUntilNanos = Math.max(spentUntilNanos, dueNanos - MAX_CREDIT_NANOS);
         guaranteeSpentUntilNanos = Math.max(guaranteeSpentUntilNanos, dueNanos - MAX_CREDIT_NANOS);
     }
 
-    /** Returns whether the next event, which has {@code timestamp}, may be imported now, and if so charges for it. A log that is not catching up keeps the full speed, because confirmations wait for it. */
+    /**
+     * Returns whether the next event, which has {@code timestamp}, may be imported now, and if so charges for it. A log
+     * that is not catching up keeps the full speed, because confirmations wait for it.
+     */
     boolean tryAcquire(long timestamp, boolean isCatchingUp, long nowNanos) {
         if (nowNanos < resumeNanos) {
             return false;

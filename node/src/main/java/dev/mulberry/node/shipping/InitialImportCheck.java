@@ -7,14 +7,17 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Keeps a replacement from logging its first event before it has the whole history. Its join ends at the survivors' votes,
- * which they may have logged long before it started.
+ * Keeps a replacement from logging its first event before it has the whole history. Its join ends at the survivors'
+ * votes, which they may have logged long before it started.
  */
 final class InitialImportCheck {
     private final Shard shard;
     private final SiteLinkPair links;
 
-    /** By site and origin, the last index that the site had committed when it first answered this leadership. Null until then. */
+    /**
+     * By site and origin, the last index that the site had committed when it first answered this leadership. Null until
+     * then.
+     */
     private final long[][] requiredIndexes = new long[NodeId.MAX_SITE_COUNT][];
 
     InitialImportCheck(Shard shard, SiteLinkPair links) {

@@ -20,11 +20,15 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Everything that one leadership of a shard exchanges with the other two sites. It is discarded with the leadership. */
+/**
+ * Everything that one leadership of a shard exchanges with the other two sites. It is discarded with the leadership.
+ */
 final class LeaderSession {
     static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** A shard that logs more than this per heartbeat has large batches anyway, and larger ones would delay its orders. */
+    /**
+     * A shard that logs more than this per heartbeat has large batches anyway, and larger ones would delay its orders.
+     */
     private static final int HOT_SHARD_BYTES = 64 * 1024;
 
     private record Peer(SiteLink link, SiteExporter exporter, ContactMonitor contact, RestrictionBarrier barrier) {}
@@ -285,7 +289,10 @@ final class LeaderSession {
         }
     }
 
-    /** The first heartbeat of a site's new leader is no answer. A status would show the direct route, but not a rollback that the site knows of. */
+    /**
+     * The first heartbeat of a site's new leader is no answer. A status would show the direct route, but not a rollback
+     * that the site knows of.
+     */
     private boolean isChangingLeader(SiteLink link, long nowNanos) {
         return link.isConnected(shard.getEngine(), nowNanos) && !link.hasAnswered();
     }

@@ -4,8 +4,9 @@ import dev.mulberry.node.runtime.TupleQueue;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Bounds the unacknowledged bytes that one stream has in front of the heartbeats and early cancels on the live connection. The bound is a
- * minimum plus the bytes that were both sent and acknowledged within {@link #INTERVAL_NANOS}, so it follows the link's bandwidth.
+ * Bounds the unacknowledged bytes that one stream has in front of the heartbeats and early cancels on the live
+ * connection. The bound is a minimum plus the bytes that were both sent and acknowledged within
+ * {@link #INTERVAL_NANOS}, so it follows the link's bandwidth.
  */
 final class LiveWindow {
     /** Over twice the time until an acknowledgement, which takes a round trip and a heartbeat interval. */
@@ -31,7 +32,10 @@ final class LiveWindow {
         return unacknowledgedBytes + sizeBytes <= minBytes + acknowledgedBytes;
     }
 
-    /** Records a batch of either connection. A resend from {@code firstIndex} supersedes the earlier batches from there on. */
+    /**
+     * Records a batch of either connection. A resend from {@code firstIndex} supersedes the earlier batches from there
+     * on.
+     */
     void addBatch(long firstIndex, long lastIndex, int sizeBytes, long nowNanos) {
         removeExpiredBatches(nowNanos);
         while (!unacknowledgedBatches.isEmpty() && unacknowledgedBatches.getLast(LAST_INDEX) >= firstIndex) {

@@ -11,13 +11,15 @@ import dev.mulberry.node.shard.Shard;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Proposes the received events of one origin log as import commands: always the longest prefix that may be imported now.
+ * Proposes the received events of one origin log as import commands: always the longest prefix that may be imported
+ * now.
  *
  * <p>Commands are applied in the order of proposal, so a dependency on another log is satisfied as soon as that log has
  * been <em>proposed</em> far enough. Imports are thus pipelined, and no event enters the command log twice.
  *
- * <p>A <em>match</em> is the consecutive fills of one order, with the quota moves between them. It goes into one command, at
- * least up to the order's minimum. Otherwise the loss of the origin could leave a fill-or-kill order partly filled.
+ * <p>A <em>match</em> is the consecutive fills of one order, with the quota moves between them. It goes into one
+ * command, at least up to the order's minimum. Otherwise the loss of the origin could leave a fill-or-kill order partly
+ * filled.
  */
 final class OriginImporter {
     /** Bounds the time that applying one command takes. */
@@ -76,7 +78,9 @@ final class OriginImporter {
         queue.resetTo(index, runningHash);
     }
 
-    /** Discards the received events if a retired site sent them. Its replacement continues the log with other events. */
+    /**
+     * Discards the received events if a retired site sent them. Its replacement continues the log with other events.
+     */
     void discardEventsOfRetiredSite() {
         ReceivedBatch batch = queue.peekBatch();
         if (pending.isFromRetiredSite()
@@ -147,7 +151,9 @@ final class OriginImporter {
                         || isFirstFill(batch);
     }
 
-    /** Returns whether the event at the cursor is an order's first fill, where a match that must reach a minimum starts. */
+    /**
+     * Returns whether the event at the cursor is an order's first fill, where a match that must reach a minimum starts.
+     */
     private boolean isFirstFill(ReceivedBatch batch) {
         return decodeNextEvent(batch, EventType.FILL)
                 && nextEvent.get(EventField.QUANTITY) == nextEvent.get(EventField.FILLED_QUANTITY);
@@ -159,7 +165,10 @@ final class OriginImporter {
                 && EventCodec.decode(batch.getEvents(), batch.getPosition(), batch.getSizeBytes(), nextEvent);
     }
 
-    /** Proposes the admitted events of {@code batch}, except those of an unfinished match. Returns whether there were any. */
+    /**
+     * Proposes the admitted events of {@code batch}, except those of an unfinished match. Returns whether there were
+     * any.
+     */
     private boolean consumeEvents(ReceivedBatch batch, long nowNanos) {
         long maxTimestamp = shard.getNodeContext().getClockGuard().getMaxImportTimestamp();
         long newestTimestamp = subscription.getSourceProgress().committedTimestamp();

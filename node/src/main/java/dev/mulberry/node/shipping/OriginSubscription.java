@@ -60,7 +60,10 @@ final class OriginSubscription {
     /** When {@link #isDirectSlow} last seemed right. */
     private long sourceConfirmedNanos;
 
-    /** The events of the origin that had not arrived at {@link #sourceConfirmedNanos}, or the maximum if that is unknown, as in a cut. */
+    /**
+     * The events of the origin that had not arrived at {@link #sourceConfirmedNanos}, or the maximum if that is
+     * unknown, as in a cut.
+     */
     private long confirmedBacklogEvents;
 
     /** When the relay must have brought the backlog below {@link #trialBacklogEvents}. */
@@ -177,8 +180,9 @@ final class OriginSubscription {
     }
 
     /**
-     * When a site fails, the other two hold different prefixes of its log, and the one with less cannot confirm the other's
-     * events. So the relay is used after a single missed heartbeat if it has recent events that are not arriving directly.
+     * When a site fails, the other two hold different prefixes of its log, and the one with less cannot confirm the
+     * other's events. So the relay is used after a single missed heartbeat if it has recent events that are not
+     * arriving directly.
      */
     private SiteLink chooseSource(boolean hasProgressed, long nowNanos) {
         ShardEngine engine = shard.getEngine();
@@ -206,7 +210,10 @@ final class OriginSubscription {
                 && !isBehind(direct.getView(origin).log());
     }
 
-    /** Returns the log to the direct link if the relay cannot keep up. Its round trip stays short however saturated its route is. */
+    /**
+     * Returns the log to the direct link if the relay cannot keep up. Its round trip stays short however saturated its
+     * route is.
+     */
     private void checkRelayThroughput(long nowNanos) {
         SiteLink direct = links.getLink(origin);
         LogProgress originCopy = direct.getView(origin).log();
@@ -224,9 +231,10 @@ final class OriginSubscription {
     }
 
     /**
-     * The third site imports a backlog in step with this one, so a slow link would delay both. A backlog that forms without a cut,
-     * or does not shrink after one, although the window is open, shows a saturated link. In all cases the relay is preferred once it has stayed ahead
-     * for a while, and until the backlog ends or the relay has stayed idle for as long.
+     * The third site imports a backlog in step with this one, so a slow link would delay both. A backlog that forms
+     * without a cut, or does not shrink after one, although the window is open, shows a saturated link. In all cases
+     * the relay is preferred once it has stayed ahead for a while, and until the backlog ends or the relay has stayed
+     * idle for as long.
      */
     private void compareSources(boolean hasProgressed, long nowNanos) {
         SiteLink direct = links.getLink(origin);

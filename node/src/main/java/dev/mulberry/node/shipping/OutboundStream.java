@@ -16,12 +16,13 @@ import java.util.function.Consumer;
 
 /**
  * Sends one origin log to one other site, as far as that site's latest request allows. Recent events come from the
- * history's tail in memory, and older ones from its files, one page at a time. A backlog travels on the bulk connection,
- * and so do recent events beyond the {@link LiveWindow}.
- * A replacement site needs the log from its first event, so it is served from the archive as well.
+ * history's tail in memory, and older ones from its files, one page at a time. A backlog travels on the bulk
+ * connection, and so do recent events beyond the {@link LiveWindow}. A replacement site needs the log from its first
+ * event, so it is served from the archive as well.
  *
- * <p>The receiver cannot tell a lost page from one that waits on a slow link. So when it restarts a backlog, only a <em>probe</em> of one
- * event is sent again. That arrives after the earlier pages, which are therefore lost only if the receiver then holds the probe and nothing more.
+ * <p>The receiver cannot tell a lost page from one that waits on a slow link. So when it restarts a backlog, only a
+ * <em>probe</em> of one event is sent again. That arrives after the earlier pages, which are therefore lost only if the
+ * receiver then holds the probe and nothing more.
  */
 final class OutboundStream {
     /** The least {@link LiveWindow} of all shards together: half a second at 1 Mbit/s. */
@@ -117,7 +118,10 @@ final class OutboundStream {
         return hasRequestedEvents() && (!isInBacklog || credit.requestCredit());
     }
 
-    /** Continues a backlog, and returns the next deadline. Waiting for a tick as well would make it slower than its log grows. */
+    /**
+     * Continues a backlog, and returns the next deadline. Waiting for a tick as well would make it slower than its log
+     * grows.
+     */
     long pollBacklog(long nowNanos) {
         if (isInBacklog && hasSendableEvents()) {
             sendNextBatch(Urgency.NONE);

@@ -4,8 +4,8 @@ import dev.mulberry.engine.ShardEngine;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides whether a site's log is fetched through the third site, because that route is much faster than the direct link. The third site's
- * events depend on that log, so they would otherwise wait for the slow link too.
+ * Decides whether a site's log is fetched through the third site, because that route is much faster than the direct
+ * link. The third site's events depend on that log, so they would otherwise wait for the slow link too.
  */
 final class RelayPreference {
     /** With a factor of 1.5, this exceeds what a commit at the third site adds. */
@@ -14,7 +14,10 @@ final class RelayPreference {
     /** Short, because the default quota wait has no room for a second request over the relay. */
     private static final long MIN_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** A congested link is fast again as soon as the log has left it, so the hold doubles if the link is slow within this time of a return. */
+    /**
+     * A congested link is fast again as soon as the log has left it, so the hold doubles if the link is slow within
+     * this time of a return.
+     */
     private static final long MAX_HOLD_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private long holdNanos = MIN_HOLD_NANOS;

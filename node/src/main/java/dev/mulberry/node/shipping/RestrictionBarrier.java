@@ -11,11 +11,11 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Holds the batches from one site until this shard has applied every halt, close, disable and their reversals that the sender had.
- * Those travel between the control groups, so an event could otherwise overtake a change that preceded it.
+ * Holds the batches from one site until this shard has applied every halt, close, disable and their reversals that the
+ * sender had. Those travel between the control groups, so an event could otherwise overtake a change that preceded it.
  *
- * <p>A held batch does not count as received. If its sender is lost with the change, the events are therefore requested from the
- * third site, which has imported none that follow the change.
+ * <p>A held batch does not count as received. If its sender is lost with the change, the events are therefore requested
+ * from the third site, which has imported none that follow the change.
  */
 final class RestrictionBarrier {
     /** An older batch is dropped, and requested again like a lost one. */

@@ -14,8 +14,8 @@ import org.slf4j.LoggerFactory;
  * Keeps a shard whose old disks were falsely attested from spending its quota a second time.
  *
  * <p>After all replicas have restarted, the leader logs no event until each other site that is not retired has answered
- * that it holds no more of this site's origin log than the leader does, and the site's other shards have the same answer
- * ({@code SiteRollbackCheck}). Each site relays the other's answer. An ordinary failover needs no other site.
+ * that it holds no more of this site's origin log than the leader does, and the site's other shards have the same
+ * answer ({@code SiteRollbackCheck}). Each site relays the other's answer. An ordinary failover needs no other site.
  */
 final class RollbackCheck {
     private static final Logger LOG = LoggerFactory.getLogger(RollbackCheck.class);
@@ -72,7 +72,10 @@ final class RollbackCheck {
         shard.setOriginLogVerified(hasPassed);
     }
 
-    /** A joining shard has no events of its own that a rollback could have lost, so it waits for no other shard's import. */
+    /**
+     * A joining shard has no events of its own that a rollback could have lost, so it waits for no other shard's
+     * import.
+     */
     private void recordIntactLog() {
         NodeContext node = shard.getNodeContext();
         node.getSiteState().addRollbackCheckedShards(1L << shard.getShardId());
@@ -109,7 +112,10 @@ final class RollbackCheck {
                 : !engine.getShipping().isRetired(link.getSite(), engine.getIncarnation(link.getSite()));
     }
 
-    /** Returns the other site's view of this one, if it has answered this leadership and takes it for the active incarnation. */
+    /**
+     * Returns the other site's view of this one, if it has answered this leadership and takes it for the active
+     * incarnation.
+     */
     @Nullable
     SiteProgress findValidView(SiteLink link) {
         ShardEngine engine = shard.getEngine();

@@ -126,8 +126,8 @@ final class ShardImporter {
     }
 
     /**
-     * Imports a site's backlog in step with the third site, at the lower of the two sites' speeds. This site's later events
-     * depend on what it imports, so running ahead would stop the third site from importing and confirming them.
+     * Imports a site's backlog in step with the third site, at the lower of the two sites' speeds. This site's later
+     * events depend on what it imports, so running ahead would stop the third site from importing and confirming them.
      */
     void updatePacers(long nowNanos) {
         ShardEngine engine = shard.getEngine();

@@ -25,7 +25,9 @@ final class ShippingReader {
     interface Handler {
         void onHeartbeat(int source, Heartbeat heartbeat);
 
-        /** {@code batch} and {@code events} are valid only during the call. The events are unchecked, and may be empty. */
+        /**
+         * {@code batch} and {@code events} are valid only during the call. The events are unchecked, and may be empty.
+         */
         void onEventBatch(int source, EventBatchDecoder batch, DirectBuffer events);
 
         void onEarlyCancels(int source, int senderIncarnation, EarlyCancelBatch batch);

@@ -71,8 +71,10 @@ final class ShippingSender {
         return batchBytes;
     }
 
-    /** Returns the number of events sent, which is 0 if the transport dropped the batch, or if this node cannot name all the
-     * operator's changes that the shard has applied. */
+    /**
+     * Returns the number of events sent, which is 0 if the transport dropped the batch, or if this node cannot name all
+     * the operator's changes that the shard has applied.
+     */
     int sendBatch(int destination, Urgency urgency) {
         ReferenceData data = shard.getNodeContext().getReferenceData();
         if (data.getVersion() < shard.getEngine().getControls().getControlVersion()) {

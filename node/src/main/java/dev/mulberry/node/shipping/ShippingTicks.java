@@ -4,13 +4,14 @@ import dev.mulberry.node.runtime.Loop;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The grid on a node's monotonic clock that paces one shard's shipping. Shards send on common ticks, and so share one write per
- * peer. A batch with fills asks one of the two peers for an immediate import, which takes the other site's waiting batch along.
- * Without such requests a shard imports half an interval before it sends, so that both peers' batches share one entry.
+ * The grid on a node's monotonic clock that paces one shard's shipping. Shards send on common ticks, and so share one
+ * write per peer. A batch with fills asks one of the two peers for an immediate import, which takes the other site's
+ * waiting batch along. Without such requests a shard imports half an interval before it sends, so that both peers'
+ * batches share one entry.
  *
- * <p>On a busy node, a shard uses only every second to fifth tick, because each batch costs an entry and an event at three sites.
- * The shards then send and import at different times. Otherwise orders would wait behind the imports of many shards at once. See
- * journal/decisions/pacing.md and journal/decisions/commit-rounds.md.
+ * <p>On a busy node, a shard uses only every second to fifth tick, because each batch costs an entry and an event at
+ * three sites. The shards then send and import at different times. Otherwise orders would wait behind the imports of
+ * many shards at once. See journal/decisions/pacing.md and journal/decisions/commit-rounds.md.
  */
 final class ShippingTicks {
     /** A shard that has not shipped for this long gains nothing from batching. */
@@ -20,7 +21,10 @@ final class ShippingTicks {
     private static final int MAX_SKIPPED_TICK_COUNT = 4;
     private static final int IMPORT_PHASE_COUNT = 7;
 
-    /** Consecutive shards start with different leaders, so a smaller group would not spread one node's shards over all intervals. */
+    /**
+     * Consecutive shards start with different leaders, so a smaller group would not spread one node's shards over all
+     * intervals.
+     */
     private static final int SHARDS_PER_SEND_PHASE = 3;
 
     private static final int CHECK_PHASE_COUNT = 5;
@@ -48,12 +52,18 @@ final class ShippingTicks {
         return Loop.computeNextTick(nowNanos + importPhaseNanos, intervalNanos) - importPhaseNanos;
     }
 
-    /** Returns until when imports wait for the next request of a peer that has just made one, and ships on a grid like this. */
+    /**
+     * Returns until when imports wait for the next request of a peer that has just made one, and ships on a grid like
+     * this.
+     */
     long computeNextRequestTimeout(long nowNanos) {
         return nowNanos + intervalNanos + TICK_NANOS / 4;
     }
 
-    /** The shards of an idle node share a wake-up for their checks. On a busy one, they would delay orders by a millisecond. */
+    /**
+     * The shards of an idle node share a wake-up for their checks. On a busy one, they would delay orders by a
+     * millisecond.
+     */
     long computeNextCheck(double nodeBusyShare, long nowNanos) {
         long checkIntervalNanos = LeaderSession.HEARTBEAT_INTERVAL_NANOS;
         long phaseNanos = nodeBusyShare < MIN_STAGGERED_BUSY_SHARE

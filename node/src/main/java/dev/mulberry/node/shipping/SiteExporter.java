@@ -13,8 +13,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /**
- * Decides when to send to one other site. Events wait for the next of the {@link ShippingTicks}, unless an order is waiting
- * for them to reach that site. A cancel waits only on a busy shard, where each would cost a write and an entry at both peers.
+ * Decides when to send to one other site. Events wait for the next of the {@link ShippingTicks}, unless an order is
+ * waiting for them to reach that site. A cancel waits only on a busy shard, where each would cost a write and an entry
+ * at both peers.
  */
 final class SiteExporter {
     private static final long LATENESS_PER_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -88,7 +89,9 @@ final class SiteExporter {
         return hasStream(OutboundStream::isDeliveryDelayed);
     }
 
-    /** Returns whether events of {@code type} may have to be sent before the next tick, and so need {@link #onEvent}. */
+    /**
+     * Returns whether events of {@code type} may have to be sent before the next tick, and so need {@link #onEvent}.
+     */
     static boolean mayBeUrgent(EventType type) {
         return switch (type) {
             case REDUCTION_STARTED,

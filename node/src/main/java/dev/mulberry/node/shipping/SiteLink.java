@@ -47,8 +47,8 @@ final class SiteLink {
     }
 
     /**
-     * Returns whether {@code heartbeat} supersedes the latest. A lower incarnation or term does once the latest sender is
-     * no longer heard, so that a site that was restored from old disks gets an answer.
+     * Returns whether {@code heartbeat} supersedes the latest. A lower incarnation or term does once the latest sender
+     * is no longer heard, so that a site that was restored from old disks gets an answer.
      */
     boolean isNewer(Heartbeat heartbeat, long nowNanos) {
         if (latest == null) {
@@ -87,7 +87,10 @@ final class SiteLink {
         }
     }
 
-    /** The echo bounds, on this node's clock, when the heartbeat was sent. A site that cannot log events may hold unlogged cancels. */
+    /**
+     * The echo bounds, on this node's clock, when the heartbeat was sent. A site that cannot log events may hold
+     * unlogged cancels.
+     */
     private void addContactSamples(Heartbeat heartbeat, long nowNanos) {
         long earliestSentNanos = Math.min(nowNanos, heartbeat.echoSentNanos() + heartbeat.echoDelayNanos());
         if (!getView(site).silent()) {
@@ -125,14 +128,19 @@ final class SiteLink {
                         thirdSiteLink.getRoundTripNanos());
     }
 
-    /** Returns the other leader's view of the third site, if its echo proves that it was taken after {@code sinceNanos}. */
+    /**
+     * Returns the other leader's view of the third site, if its echo proves that it was taken after {@code sinceNanos}.
+     */
     private @Nullable RollbackAnswer findAnswerToRelay(long sinceNanos) {
         return latest != null && hasAnswered() && latest.echoSentNanos() > sinceNanos
                 ? new RollbackAnswer(getView(site).incarnation(), getView(thirdSite))
                 : null;
     }
 
-    /** Returns the other site's answer to this leadership or, if none has come directly, the one that the third site relayed. */
+    /**
+     * Returns the other site's answer to this leadership or, if none has come directly, the one that the third site
+     * relayed.
+     */
     @Nullable
     RollbackAnswer findAnswer(int localSite, SiteLink thirdSiteLink) {
         if (hasAnswered()) {
@@ -206,7 +214,10 @@ final class SiteLink {
         return roundTripNanos;
     }
 
-    /** Returns the round trip to the third site through this link's site, or 0 if that route is unusable or its delay unknown. */
+    /**
+     * Returns the round trip to the third site through this link's site, or 0 if that route is unusable or its delay
+     * unknown.
+     */
     long getRelayRoundTripNanos(ShardEngine engine, long nowNanos) {
         return latest != null
                         && latest.thirdSiteRoundTripNanos() > 0

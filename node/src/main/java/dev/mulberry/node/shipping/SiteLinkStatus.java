@@ -31,7 +31,10 @@ public record SiteLinkStatus(
         boolean deliveryDelayed,
         boolean historyIncomplete) {
 
-    /** Returns whether, in every shard, a surviving site holds the log of that incarnation of {@code site} up to its cut-off. */
+    /**
+     * Returns whether, in every shard, a surviving site holds the log of that incarnation of {@code site} up to its
+     * cut-off.
+     */
     public static boolean areLogsClosed(List<SiteLinkStatus> links, int shardCount, int site, int incarnation) {
         return links.stream()
                         .filter(link -> link.site == site
@@ -69,7 +72,10 @@ public record SiteLinkStatus(
         /** The other sites have retired the local site. */
         LOCAL_SITE_RETIRED;
 
-        /** Returns false if the local site is rolled back or retired. It then logs nothing, and its view of others counts for nothing. */
+        /**
+         * Returns false if the local site is rolled back or retired. It then logs nothing, and its view of others
+         * counts for nothing.
+         */
         public boolean isLocalLogValid() {
             return this != LOCAL_SITE_ROLLED_BACK && this != LOCAL_SITE_RETIRED;
         }

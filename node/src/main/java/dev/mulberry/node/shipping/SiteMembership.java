@@ -14,7 +14,8 @@ import org.slf4j.LoggerFactory;
  * Carries orders to retire and replace sites into a shard's command log.
  *
  * <p>Orders about another site come from reference data. This site takes its incarnation from its data directories, and
- * learns of its retirement from the other sites' heartbeats or, once it is replaced, from their refusal of its connections.
+ * learns of its retirement from the other sites' heartbeats or, once it is replaced, from their refusal of its
+ * connections.
  */
 final class SiteMembership {
     private static final Logger LOG = LoggerFactory.getLogger(SiteMembership.class);
@@ -28,7 +29,9 @@ final class SiteMembership {
         this.localSite = shard.getNodeContext().getSite();
     }
 
-    /** Returns the newest incarnation of {@code site} that has been admitted, whether or not it has finished joining. */
+    /**
+     * Returns the newest incarnation of {@code site} that has been admitted, whether or not it has finished joining.
+     */
     static int getAdmittedIncarnation(ShardEngine engine, int site) {
         int incarnation = engine.getIncarnation(site);
         while (engine.getShipping().isAdmitted(site, incarnation + 1)) {
@@ -41,7 +44,9 @@ final class SiteMembership {
         return engine.getShipping().isAdmitted(site, engine.getIncarnation(site) + 1);
     }
 
-    /** Returns whether the engine has this site's incarnation. Until then, a replacement would pass for its predecessor. */
+    /**
+     * Returns whether the engine has this site's incarnation. Until then, a replacement would pass for its predecessor.
+     */
     boolean isIncarnationLogged() {
         NodeContext node = shard.getNodeContext();
         return shard.getEngine()
@@ -49,7 +54,10 @@ final class SiteMembership {
                 .isAdmitted(localSite, node.getSiteState().getSiteIncarnation());
     }
 
-    /** A replacement must not read its predecessor's requests, or run their repeats, under older rules than they ran under. */
+    /**
+     * A replacement must not read its predecessor's requests, or run their repeats, under older rules than they ran
+     * under.
+     */
     boolean mayImport() {
         NodeContext node = shard.getNodeContext();
         return isIncarnationLogged()
@@ -70,8 +78,8 @@ final class SiteMembership {
     }
 
     /**
-     * Returns whether this site may exchange heartbeats with a leader that has {@code view} of it. A replacement stays silent
-     * until it is admitted, so that its predecessor is fenced and retired like any other lost site.
+     * Returns whether this site may exchange heartbeats with a leader that has {@code view} of it. A replacement stays
+     * silent until it is admitted, so that its predecessor is fenced and retired like any other lost site.
      */
     boolean isAdmittedBy(SiteProgress view) {
         ShardEngine engine = shard.getEngine();

@@ -20,11 +20,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Starts the shard of a replacement site from a survivor's snapshot, and names the nodes from which it fetches the earlier history.
- * See journal/decisions/snapshot-first-recovery.md.
+ * Starts the shard of a replacement site from a survivor's snapshot, and names the nodes from which it fetches the
+ * earlier history. See journal/decisions/snapshot-first-recovery.md.
  *
- * <p>The replacement cannot relay or keep events that it has only as state. So it adopts a snapshot only once both survivors have
- * committed all of them. While one of them is out of contact, the ordinary import goes on instead.
+ * <p>The replacement cannot relay or keep events that it has only as state. So it adopts a snapshot only once both
+ * survivors have committed all of them. While one of them is out of contact, the ordinary import goes on instead.
  */
 final class SnapshotJoin {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotJoin.class);
@@ -154,7 +154,9 @@ final class SnapshotJoin {
         shard.requestPoll();
     }
 
-    /** A snapshot passes the checks of an import, of restrictions and of timestamps, and both survivors have its events. */
+    /**
+     * A snapshot passes the checks of an import, of restrictions and of timestamps, and both survivors have its events.
+     */
     private boolean mayAdopt(DonorState<SiteSnapshot> state) {
         ReferenceData data = node.getReferenceData();
         long maxTimestamp = node.getClockGuard().getMaxImportTimestamp();

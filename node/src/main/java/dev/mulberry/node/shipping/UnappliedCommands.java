@@ -4,8 +4,8 @@ import dev.mulberry.node.shard.Shard;
 import java.util.LinkedHashMap;
 
 /**
- * The early cancels and mass cancels that one leadership has proposed and not yet applied. Both peers send each one, while the engine
- * can refuse only those that it has applied.
+ * The early cancels and mass cancels that one leadership has proposed and not yet applied. Both peers send each one,
+ * while the engine can refuse only those that it has applied.
  */
 final class UnappliedCommands<T> {
     private final Shard shard;

@@ -23,14 +23,18 @@ import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 
 /**
- * Learns from the answers to clock probes which nodes of other sites this node reaches, and makes it hand over its leaderships while a node
- * of its own site reaches more of them. Only leaders exchange events and operator changes with other sites.
+ * Learns from the answers to clock probes which nodes of other sites this node reaches, and makes it hand over its
+ * leaderships while a node of its own site reaches more of them. Only leaders exchange events and operator changes with
+ * other sites.
  */
 public final class SiteReachMonitor implements LoopService {
     private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    /** Longer than a connection attempt, so that the first node to reconnect after a cut does not attract every leadership. */
+    /**
+     * Longer than a connection attempt, so that the first node to reconnect after a cut does not attract every
+     * leadership.
+     */
     private static final long HANDOVER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private static final int NO_SITE = -1;
@@ -122,8 +126,9 @@ public final class SiteReachMonitor implements LoopService {
     }
 
     /**
-     * Returns a site whose leaders the peer with {@code peerCounts} reaches better, or {@link #NO_SITE}. Missing links to single nodes
-     * matter only without a relay: a site that has a majority of its nodes up, and of which this node reaches as many as the peer.
+     * Returns a site whose leaders the peer with {@code peerCounts} reaches better, or {@link #NO_SITE}. Missing links
+     * to single nodes matter only without a relay: a site that has a majority of its nodes up, and of which this node
+     * reaches as many as the peer.
      */
     private int findMissingSite(List<Integer> peerCounts) {
         int unreachedSite = NO_SITE;

@@ -38,7 +38,10 @@ public final class TimeService implements LoopService {
     /** Used while the node may not stamp, since a first or a more precise sample may be all that it lacks. */
     private static final long FAST_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** A new process fails the check until its peers or NTP servers answer. Within this time, only a certain offset is reported. */
+    /**
+     * A new process fails the check until its peers or NTP servers answer. Within this time, only a certain offset is
+     * reported.
+     */
     private static final long STARTUP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final NodeContext node;

@@ -19,7 +19,10 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The work of replaying and of listing changes, counted in allocated bytes, for a venue and for one that is ten times as large. */
+/**
+ * The work of replaying and of listing changes, counted in allocated bytes, for a venue and for one that is ten times
+ * as large.
+ */
 class ReferenceDataCostTest {
     private static final SecretHash SECRET = SecretHash.hashSecret("secret");
     private static final int SMALL_ROW_COUNT = 5000;

@@ -16,7 +16,9 @@ import dev.mulberry.storage.RunningHash;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
-/** A partitioned site cancels postings whose home is another site. A small dealer then cancels an unknown target there. */
+/**
+ * A partitioned site cancels postings whose home is another site. A small dealer then cancels an unknown target there.
+ */
 class RemotePostingCancelTest implements EngineListener {
     /** A thousandth of the default heap. */
     private static final long MEMORY_BYTES = (1024L << 20) / 1000;

@@ -34,8 +34,9 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Prints the time that one gateway loop's logic takes per request, with its share of the peak's sessions and traffic. There are no
- * sockets, so each read and write evicts cache lines as the kernel and TLS would. See journal/measurements/gateway-cost.md.
+ * Prints the time that one gateway loop's logic takes per request, with its share of the peak's sessions and traffic.
+ * There are no sockets, so each read and write evicts cache lines as the kernel and TLS would. See
+ * journal/measurements/gateway-cost.md.
  */
 public final class GatewayBenchmark implements TimeSource, Transport {
     private static final int SHARD_COUNT = 64;

@@ -17,7 +17,10 @@ import org.agrona.DirectBuffer;
 import org.agrona.collections.LongArrayQueue;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** A leader at site a without an engine, for one gateway loop. It fills each order, and takes each dealer's request for a reprice. */
+/**
+ * A leader at site a without an engine, for one gateway loop. It fills each order, and takes each dealer's request for
+ * a reprice.
+ */
 final class ScriptedLeader {
     private final BatchReader reader = new BatchReader();
     private final BatchWriter batch = new BatchWriter();

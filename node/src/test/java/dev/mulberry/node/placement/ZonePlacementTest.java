@@ -122,7 +122,10 @@ class ZonePlacementTest {
         assertThat(site.groups.getLast().voters).hasSize(5);
     }
 
-    /** The control group passes four voters between three and five. A leader with no eligible successor needs the new voter as one. */
+    /**
+     * The control group passes four voters between three and five. A leader with no eligible successor needs the new
+     * voter as one.
+     */
     private static boolean needsSurplusVoter(ModelSite site, ModelSite.Group group) {
         SiteView view = site.surveySite();
         return (group.equals(site.groups.getLast()) && group.voters.size() == 4)

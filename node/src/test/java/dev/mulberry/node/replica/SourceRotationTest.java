@@ -61,7 +61,9 @@ class SourceRotationTest {
         assertThat(rotation.findNextAttempt(SOURCE_IDS, RANGES)).contains(new Attempt(1, FIRST));
     }
 
-    /** Returns the attempts of one round in which every source refuses, unless {@code isUnanswered} selects the attempt. */
+    /**
+     * Returns the attempts of one round in which every source refuses, unless {@code isUnanswered} selects the attempt.
+     */
     private List<Attempt> runRound(Predicate<Attempt> isUnanswered) {
         rotation.startRound(RANGES);
         List<Attempt> attempts = new ArrayList<>();

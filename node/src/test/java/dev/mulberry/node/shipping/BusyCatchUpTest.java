@@ -14,7 +14,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 class BusyCatchUpTest {
     private static final int PARTITION_MILLIS = 3_000;
 
-    /** Buffers have a sixteenth of their size, so 4 orders per millisecond stand for 64,000 a second in one shard of each site. */
+    /**
+     * Buffers have a sixteenth of their size, so 4 orders per millisecond stand for 64,000 a second in one shard of
+     * each site.
+     */
     @ParameterizedTest
     @CsvSource({"2, 1", "4, 8", "8, 1"})
     void backlogDrainsAtTheMinimumSpeed(int ordersPerMillisecond, int readMillis) {

@@ -100,7 +100,10 @@ final class FakeShard extends InMemoryLeader {
         stepIntervalNanos = interval.toNanos();
     }
 
-    /** Makes each command and imported event occupy the loop for {@code cost}, and each row of the engine for a twelfth of that. */
+    /**
+     * Makes each command and imported event occupy the loop for {@code cost}, and each row of the engine for a twelfth
+     * of that.
+     */
     void setInputCost(Duration cost) {
         nanosPerInput = cost.toNanos();
     }
@@ -111,7 +114,10 @@ final class FakeShard extends InMemoryLeader {
         maxStepNanos = Math.max(maxStepNanos, nextStepNanos - sites.getMonotonicNanos());
     }
 
-    /** Returns the longest time for which the loop has been occupied. A request waits for the rest of one step, and for its own. */
+    /**
+     * Returns the longest time for which the loop has been occupied. A request waits for the rest of one step, and for
+     * its own.
+     */
     Duration getMaxStepDuration() {
         return Duration.ofNanos(maxStepNanos);
     }

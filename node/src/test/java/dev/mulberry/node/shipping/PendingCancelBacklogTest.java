@@ -18,8 +18,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Site c returns from a cut in which every posting was cancelled. {@code -Dbacklog.cancelCount=1000000} gives the design target, a cut of
- * ten minutes, all in one shard.
+ * Site c returns from a cut in which every posting was cancelled. {@code -Dbacklog.cancelCount=1000000} gives the
+ * design target, a cut of ten minutes, all in one shard.
  */
 class PendingCancelBacklogTest {
     private static final int TARGET_CANCEL_COUNT = 1_000_000;

@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The link between a and c has a long delay. The route through b has a short round trip, but too little bandwidth for a's log. */
+/**
+ * The link between a and c has a long delay. The route through b has a short round trip, but too little bandwidth for
+ * a's log.
+ */
 class SaturatedRelayTest {
     private static final int ORDERS_PER_MILLISECOND = 20;
 

@@ -8,8 +8,8 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /**
- * Selects the interface of the client and peer ports. Many hosts files map the host's own name to a loopback address, which
- * is not the address that other hosts resolve the name to.
+ * Selects the interface of the client and peer ports. Many hosts files map the host's own name to a loopback address,
+ * which is not the address that other hosts resolve the name to.
  */
 public final class BindAddresses {
     /** Debian and Ubuntu reserve it for the host's own name. */

@@ -121,7 +121,10 @@ final class ConfigurationReader {
         return zone.isEmpty() ? Optional.empty() : Optional.of(zone);
     }
 
-    /** A node whose zone was forgotten would count as a zone of its own, and could hold a second replica in its true one. */
+    /**
+     * A node whose zone was forgotten would count as a zone of its own, and could hold a second replica in its true
+     * one.
+     */
     private static Zones readZones(Section nodeTables, List<NodeConfiguration> nodes) {
         Map<Integer, String> namesByNodeId = new HashMap<>();
         nodes.forEach(node -> node.zone().ifPresent(zone -> namesByNodeId.put(node.nodeId(), zone)));

@@ -3,7 +3,8 @@ package dev.mulberry.server.config;
 import java.util.List;
 
 /**
- * The CPUs of a node's threads. A loop that shares a CPU waits for milliseconds behind other threads (journal/measurements/dedicated-cpus.md).
+ * The CPUs of a node's threads. A loop that shares a CPU waits for milliseconds behind other threads
+ * (journal/measurements/dedicated-cpus.md).
  *
  * @param loopCpus one CPU for each shard loop and then each gateway loop, or none
  * @param logWriterCpus the CPUs of the thread that syncs the write-ahead log; if empty, those of the other threads

@@ -27,7 +27,9 @@ public record NodeResources(
         List<String> extraJvmOptions) {
     static final int MAX_LOOP_COUNT = 16;
 
-    /** The rings of the warm-up's throwaway nodes. The JVM would otherwise limit direct memory to the size of the heap. */
+    /**
+     * The rings of the warm-up's throwaway nodes. The JVM would otherwise limit direct memory to the size of the heap.
+     */
     private static final int WARM_UP_DIRECT_MEBIBYTES = 1024;
 
     /** journal/measurements/jvm-options.md has the measurements. */

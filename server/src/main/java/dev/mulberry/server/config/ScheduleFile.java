@@ -50,7 +50,10 @@ public final class ScheduleFile {
         }
     }
 
-    /** Refuses abbreviations, because several zones share some, and {@code EST} would not say whether summer time applies. */
+    /**
+     * Refuses abbreviations, because several zones share some, and {@code EST} would not say whether summer time
+     * applies.
+     */
     public static ZoneId parseTimeZone(String text) {
         return ZoneId.getAvailableZoneIds().stream()
                 .filter(id -> id.equalsIgnoreCase(text) && (id.contains("/") || id.equals("UTC")))

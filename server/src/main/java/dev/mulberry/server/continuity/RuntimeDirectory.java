@@ -51,8 +51,8 @@ public final class RuntimeDirectory {
     }
 
     /**
-     * Returns the first of {@code runtime_directory}, the environment's directory, {@link #SERVICE_PATH} if it
-     * belongs to this user, and a directory of this user in shared memory.
+     * Returns the first of {@code runtime_directory}, the environment's directory, {@link #SERVICE_PATH} if it belongs
+     * to this user, and a directory of this user in shared memory.
      */
     public static RuntimeDirectory selectDirectory(NodeConfiguration node) throws IOException {
         Optional<Path> configuredPath = node.runtimeDirectory()
@@ -105,8 +105,8 @@ public final class RuntimeDirectory {
 
     /**
      * Opens or creates the record of {@code node}, and deletes those of earlier boots. The caller has locked its data
-     * directory. If that last ran with another runtime directory, as in {@code node bootstrap} before the unit has created
-     * its own, the record moves here.
+     * directory. If that last ran with another runtime directory, as in {@code node bootstrap} before the unit has
+     * created its own, the record moves here.
      */
     public RecordFile openRecord(ClusterConfiguration cluster, NodeConfiguration node) throws IOException {
         prepareDirectory();
@@ -136,7 +136,9 @@ public final class RuntimeDirectory {
         return RecordFile.openFile(file);
     }
 
-    /** A record that stayed in {@code sourcePath} would verify an old copy, if the node ever returned to that directory. */
+    /**
+     * A record that stayed in {@code sourcePath} would verify an old copy, if the node ever returned to that directory.
+     */
     private void moveRecord(Path sourcePath, String name) throws IOException {
         Path source = sourcePath.resolve(name);
         if (!isPrivateDirectory(sourcePath) || !isPrivateFile(source) || Files.isSameFile(sourcePath, path)) {

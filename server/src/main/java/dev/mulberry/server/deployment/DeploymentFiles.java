@@ -74,13 +74,18 @@ public final class DeploymentFiles {
         return cluster.file().resolveSibling("nodes").resolve(node.getName());
     }
 
-    /** Returns whether {@code node} was added after the first run. {@code cluster} is the node's copy or the operator's. */
+    /**
+     * Returns whether {@code node} was added after the first run. {@code cluster} is the node's copy or the operator's.
+     */
     public static boolean isAddedNode(ClusterConfiguration cluster, NodeConfiguration node) {
         return Files.exists(cluster.file().resolveSibling(ADDED_FILE_NAME))
                 || Files.exists(getNodeDirectory(cluster, node).resolve(ADDED_FILE_NAME));
     }
 
-    /** The cluster file may already be in {@code outputDirectory}, so it is the authority's certificate that shows an earlier run. */
+    /**
+     * The cluster file may already be in {@code outputDirectory}, so it is the authority's certificate that shows an
+     * earlier run.
+     */
     private static void requireNtpServersIfNew(ClusterConfiguration requested, Path outputDirectory) {
         if (requested.ntpServers().isEmpty()
                 && requested.topology().getSiteCount() > 1
@@ -117,7 +122,10 @@ public final class DeploymentFiles {
                 .toList();
     }
 
-    /** Returns whether an earlier run finished its credentials, of which the operator's hash is the last, without {@code node}. */
+    /**
+     * Returns whether an earlier run finished its credentials, of which the operator's hash is the last, without
+     * {@code node}.
+     */
     private static boolean lacksCredentials(ClusterConfiguration output, NodeConfiguration node) {
         return Files.exists(output.getOperatorHashFile())
                 && Stream.of(output.getCertificateFile(node), output.getKeyFile(node), getNodeDirectory(output, node))

@@ -16,8 +16,8 @@ public final class NativeLibraries {
     private NativeLibraries() {}
 
     /**
-     * Selects the temporary directory or else {@code dataDirectory}, and loads Zstandard, which has no replacement in Java.
-     * Call it before any use of Netty or SQLite.
+     * Selects the temporary directory or else {@code dataDirectory}, and loads Zstandard, which has no replacement in
+     * Java. Call it before any use of Netty or SQLite.
      *
      * @throws ConfigurationException if neither directory allows files to be written and executed
      */

@@ -15,11 +15,12 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link ApplyExecutor} of one shard loop. On a node whose loops have their own CPUs, it runs as {@code SCHED_IDLE} on all of the
- * node's CPUs, and so uses the time for which the loops sleep. See journal/decisions/loop-scheduling.md.
+ * The {@link ApplyExecutor} of one shard loop. On a node whose loops have their own CPUs, it runs as {@code SCHED_IDLE}
+ * on all of the node's CPUs, and so uses the time for which the loops sleep. See journal/decisions/loop-scheduling.md.
  *
- * <p>Such a thread can be preempted for long at any instruction. So it shares no lock with the loop except that of the current step,
- * and does not wake the loop, which polls for completions instead. Methods are called on the loop unless they say otherwise.
+ * <p>Such a thread can be preempted for long at any instruction. So it shares no lock with the loop except that of the
+ * current step, and does not wake the loop, which polls for completions instead. Methods are called on the loop unless
+ * they say otherwise.
  */
 final class ApplyThread implements ApplyExecutor {
     /** The longest time between two calls of {@link #runCompletions} while jobs are unfinished. */

@@ -18,12 +18,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * A {@link BackgroundExecutor} whose tasks run at background priority until they are <em>overdue</em>.
  *
- * <p>Commits stop when history blocks or snapshots are too far behind, so on a saturated machine a low priority would stall
- * the loops that it is meant to protect. A thread cannot raise its own priority again, so the worker hands overdue tasks to
- * a second thread and waits for them.
+ * <p>Commits stop when history blocks or snapshots are too far behind, so on a saturated machine a low priority would
+ * stall the loops that it is meant to protect. A thread cannot raise its own priority again, so the worker hands
+ * overdue tasks to a second thread and waits for them.
  *
- * <p>During a catch-up, writes queue here for over a second, so reads overtake them. One read can cost as much as dozens of
- * writes, so while both kinds wait, each gets half of the time.
+ * <p>During a catch-up, writes queue here for over a second, so reads overtake them. One read can cost as much as
+ * dozens of writes, so while both kinds wait, each gets half of the time.
  */
 final class BackgroundQueue implements BackgroundExecutor, AutoCloseable {
     static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);

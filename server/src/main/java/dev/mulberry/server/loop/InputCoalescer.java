@@ -1,10 +1,11 @@
 package dev.mulberry.server.loop;
 
 /**
- * Interrupt coalescing for a loop with many sockets. Waking a blocked thread costs its sender an interprocessor interrupt, and the
- * loop an iteration for one message. So while input is frequent, the loop sleeps on a timer outside epoll, and then reads all that
- * has arrived. The interval grows with the work per iteration, so that the loop sleeps for half of the time if it can. With
- * infrequent input it blocks in epoll, and nothing is delayed. See journal/decisions/loop-scheduling.md.
+ * Interrupt coalescing for a loop with many sockets. Waking a blocked thread costs its sender an interprocessor
+ * interrupt, and the loop an iteration for one message. So while input is frequent, the loop sleeps on a timer outside
+ * epoll, and then reads all that has arrived. The interval grows with the work per iteration, so that the loop sleeps
+ * for half of the time if it can. With infrequent input it blocks in epoll, and nothing is delayed. See
+ * journal/decisions/loop-scheduling.md.
  */
 final class InputCoalescer {
     // Between the starts of two iterations.
@@ -23,8 +24,8 @@ final class InputCoalescer {
     private long meanWorkNanos;
 
     /**
-     * Returns the time until which the loop sleeps after an iteration that entered epoll at {@code waitStartNanos}, had its first
-     * input at {@code inputNanos} and ended at {@code endNanos}. A time in the past means no sleep.
+     * Returns the time until which the loop sleeps after an iteration that entered epoll at {@code waitStartNanos}, had
+     * its first input at {@code inputNanos} and ended at {@code endNanos}. A time in the past means no sleep.
      */
     long computeSleepEndNanos(long waitStartNanos, long inputNanos, long endNanos) {
         meanWaitNanos = updateMean(meanWaitNanos, inputNanos - waitStartNanos);

@@ -74,7 +74,10 @@ public final class LogWriter {
         thread.start();
     }
 
-    /** Moves the thread and new io_uring workers to {@code cpus}. If that is empty, the workers get the caller's CPUs. Call once. */
+    /**
+     * Moves the thread and new io_uring workers to {@code cpus}. If that is empty, the workers get the caller's CPUs.
+     * Call once.
+     */
     public void assignCpus(List<Integer> cpus) {
         requestedCpus = cpus;
         wakeThread();

@@ -40,8 +40,8 @@ import org.slf4j.LoggerFactory;
  * The thread of one {@link Loop}, which also owns that loop's sockets.
  *
  * <p>An iteration waits in one epoll call, delivers the input of sockets, rings and background tasks, polls the loop,
- * and then flushes: one wake-up for each loop that was sent to and is blocked, and one write for each connection.
- * No loop spins. A gateway loop with frequent input first sleeps as its {@link InputCoalescer} says.
+ * and then flushes: one wake-up for each loop that was sent to and is blocked, and one write for each connection. No
+ * loop spins. A gateway loop with frequent input first sleeps as its {@link InputCoalescer} says.
  *
  * <p>Only {@link #wake}, {@link #execute}, {@link #getTimings} and {@link #getTracer} may be called from other threads.
  */
@@ -54,8 +54,9 @@ public final class LoopThread implements LoopContext, Transport {
     private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /**
-     * The busy shares of a gateway loop between which load pressure rises from 0 to 1. Its cost per request falls little with
-     * batching, and a virtual CPU can lose half its speed for a second, so it needs more idle time than a shard loop.
+     * The busy shares of a gateway loop between which load pressure rises from 0 to 1. Its cost per request falls
+     * little with batching, and a virtual CPU can lose half its speed for a second, so it needs more idle time than a
+     * shard loop.
      */
     private static final double LOW_GATEWAY_BUSY_SHARE = 0.3;
 
@@ -270,7 +271,10 @@ public final class LoopThread implements LoopContext, Transport {
         pendingFlushes.add(flush);
     }
 
-    /** Like {@link #scheduleFlush} for a connection to another site, which may wait for the next tick of {@link WanFlushes}. */
+    /**
+     * Like {@link #scheduleFlush} for a connection to another site, which may wait for the next tick of
+     * {@link WanFlushes}.
+     */
     public void scheduleWanFlush(Runnable flush) {
         if (applyThread == null || !wanFlushes.tryDeferFlush(flush)) {
             scheduleFlush(flush);
@@ -324,7 +328,9 @@ public final class LoopThread implements LoopContext, Transport {
         thread.start();
     }
 
-    /** Moves the thread to {@code cpu}, and its apply thread to the idle time of {@code nodeCpus}. Call on this thread. */
+    /**
+     * Moves the thread to {@code cpu}, and its apply thread to the idle time of {@code nodeCpus}. Call on this thread.
+     */
     void dedicateCpu(int cpu, List<Integer> backgroundCpus, List<Integer> nodeCpus) {
         if (!PreferredCpu.assignToCurrentThread(cpu, backgroundCpus)) {
             LOGGER.warn("CPU {} is not available to this process, so this loop shares the others", cpu);

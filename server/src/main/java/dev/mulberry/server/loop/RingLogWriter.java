@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Commits the batches of all of a node's loops through an io_uring of one loop, which saves waking a thread for each.
  *
- * <p>The first batch of a segment may have to create a file and sync its directory. The loop must not block, so it delegates
- * that batch to the {@link LogWriter}'s thread. Methods are called on the loop unless they say otherwise.
+ * <p>The first batch of a segment may have to create a file and sync its directory. The loop must not block, so it
+ * delegates that batch to the {@link LogWriter}'s thread. Methods are called on the loop unless they say otherwise.
  */
 final class RingLogWriter implements LogSchedule, Closeable {
     /** Between the starts of two batches. A batch after a longer pause starts at once. */
@@ -122,7 +122,9 @@ final class RingLogWriter implements LogSchedule, Closeable {
         state = State.IDLE;
     }
 
-    /** Returns when {@link #submitDueBatch} can start or resume a batch. The loop is woken if that time becomes earlier. */
+    /**
+     * Returns when {@link #submitDueBatch} can start or resume a batch. The loop is woken if that time becomes earlier.
+     */
     long getDeadlineNanos() {
         if (state == State.AWAITING_RETRY) {
             return retryNanos;
@@ -149,14 +151,20 @@ final class RingLogWriter implements LogSchedule, Closeable {
         inputDeferralEndNanos = untilNanos;
     }
 
-    /** Ends the last {@link #deferInput}. Returns how long the loop may wait in {@link #awaitCompletion}, which may be 0. */
+    /**
+     * Ends the last {@link #deferInput}. Returns how long the loop may wait in {@link #awaitCompletion}, which may be
+     * 0.
+     */
     long takeInputDeferralNanos(long nowNanos) {
         long deferralNanos = state == State.SUBMITTED ? Math.max(0, inputDeferralEndNanos - nowNanos) : 0;
         inputDeferralEndNanos = 0;
         return deferralNanos;
     }
 
-    /** Returns whether the write has completed. The kernel posts that only in a system call, so a timeout of 0 is useful too. */
+    /**
+     * Returns whether the write has completed. The kernel posts that only in a system call, so a timeout of 0 is useful
+     * too.
+     */
     boolean awaitCompletion(long timeoutNanos) {
         ring.awaitCompletion(timeoutNanos);
         return ring.hasCompletion();
@@ -202,7 +210,9 @@ final class RingLogWriter implements LogSchedule, Closeable {
         state = State.AWAITING_RETRY;
     }
 
-    /** Commits the delegated batch and opens its segment, or returns false if there is none. Call on the writer thread. */
+    /**
+     * Commits the delegated batch and opens its segment, or returns false if there is none. Call on the writer thread.
+     */
     boolean commitDelegatedBatch() throws IOException {
         if (state != State.DELEGATED) {
             return false;

@@ -10,7 +10,9 @@ public final class StallDetector {
     private final long[] previousBusyNanos;
     private final long[] unchangedCheckCounts;
 
-    /** The timeout is {@code maxCheckCount} checks instead of a time, so that a pause of the whole process is no stall. */
+    /**
+     * The timeout is {@code maxCheckCount} checks instead of a time, so that a pause of the whole process is no stall.
+     */
     public StallDetector(LoopGroup loops, long maxCheckCount) {
         this.maxCheckCount = maxCheckCount;
         threads = loops.getThreads();

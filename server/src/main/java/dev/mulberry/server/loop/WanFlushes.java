@@ -8,8 +8,8 @@ import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 
 /**
- * Limits a busy shard loop to one write per tick on each connection to another site. Urgent events, confirmations and heartbeats then
- * share the writes of the regular batches. See journal/decisions/commit-rounds.md.
+ * Limits a busy shard loop to one write per tick on each connection to another site. Urgent events, confirmations and
+ * heartbeats then share the writes of the regular batches. See journal/decisions/commit-rounds.md.
  */
 final class WanFlushes {
     static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(4);

@@ -24,7 +24,10 @@ import java.util.concurrent.Executors;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/** Serves {@code /metrics}, {@code /trace}, {@code /health/live} and {@code /health/ready} over HTTP. It can change nothing. */
+/**
+ * Serves {@code /metrics}, {@code /trace}, {@code /health/live} and {@code /health/ready} over HTTP. It can change
+ * nothing.
+ */
 public final class MonitoringServer implements AutoCloseable {
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final HttpServer server;

@@ -16,7 +16,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Serves a node's flight recorder as JSON Lines. It streams from the rings, so a slow reader holds no memory and no lock. */
+/**
+ * Serves a node's flight recorder as JSON Lines. It streams from the rings, so a slow reader holds no memory and no
+ * lock.
+ */
 public final class TraceHandler implements HttpHandler {
     public static final String PATH = "/trace";
 

@@ -7,9 +7,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 
 /**
- * Chooses between two live processes of one node name: the node is the process that answers at its address in the cluster
- * file. If none answers, a process that connects is accepted, because safety rests on the {@code ProcessFence} alone.
- * Thread-safe.
+ * Chooses between two live processes of one node name: the node is the process that answers at its address in the
+ * cluster file. If none answers, a process that connects is accepted, because safety rests on the {@code ProcessFence}
+ * alone. Thread-safe.
  */
 final class DuplicateDetector {
     private static final int PROBE_TIMEOUT_SECONDS = 3;
@@ -29,7 +29,9 @@ final class DuplicateDetector {
         checksByNodeId.put(nodeId, new Check(processId, CompletableFuture.completedFuture(false)));
     }
 
-    /** Returns a future for whether a process other than {@code processId} answers. All its connections share one probe. */
+    /**
+     * Returns a future for whether a process other than {@code processId} answers. All its connections share one probe.
+     */
     synchronized CompletableFuture<Boolean> checkProcess(int nodeId, long processId) {
         Check check = checksByNodeId.get(nodeId);
         if (check == null || check.processId != processId) {

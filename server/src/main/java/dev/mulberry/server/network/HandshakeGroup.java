@@ -26,8 +26,8 @@ import java.util.function.Function;
 
 /**
  * The threads that accept, connect and run TLS handshakes. A handshake costs as much as hundreds of orders, and
- * thousands of clients reconnect together when a node fails, so none of it may run on a loop. They keep the
- * priority of the process, because a cancel may be waiting for the logon.
+ * thousands of clients reconnect together when a node fails, so none of it may run on a loop. They keep the priority of
+ * the process, because a cancel may be waiting for the logon.
  */
 public final class HandshakeGroup implements AutoCloseable {
     /** A new attempt replaces one whose SYN retransmissions have backed off, so a healed link is found quickly. */
@@ -49,7 +49,10 @@ public final class HandshakeGroup implements AutoCloseable {
         return bind(address, channel -> addHandlers(channel, tls, handshakeFactory.apply(channel)));
     }
 
-    /** Like {@link #listen}, but each handshake waits in a {@link HandshakeQueue}, which calls {@code timeoutListener} if it drops one. */
+    /**
+     * Like {@link #listen}, but each handshake waits in a {@link HandshakeQueue}, which calls {@code timeoutListener}
+     * if it drops one.
+     */
     InetSocketAddress listenWithQueue(
             InetSocketAddress address,
             SslContext tls,

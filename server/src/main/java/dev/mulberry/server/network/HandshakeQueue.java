@@ -10,8 +10,9 @@ import java.util.function.LongSupplier;
 /**
  * The accepted client connections of one handshake thread that have cost no cryptography yet. Confined to that thread.
  *
- * <p>A few start in each iteration of the event loop, so peers and the handshakes in progress do not wait behind thousands of new ones.
- * A connection whose client has left, or is about to time out, is dropped without a handshake. See journal/decisions/handshake-queue.md.
+ * <p>A few start in each iteration of the event loop, so peers and the handshakes in progress do not wait behind
+ * thousands of new ones. A connection whose client has left, or is about to time out, is dropped without a handshake.
+ * See journal/decisions/handshake-queue.md.
  */
 final class HandshakeQueue {
     /** Well below the 10 s after which a client abandons a handshake. */

@@ -104,7 +104,10 @@ final class PeerConnection extends LoopConnection implements PeerFrames.Handler 
         }
     }
 
-    /** Sends a keepalive if the connection is idle. Closes it if its key is revoked, its process is superseded, or nothing arrives. */
+    /**
+     * Sends a keepalive if the connection is idle. Closes it if its key is revoked, its process is superseded, or
+     * nothing arrives.
+     */
     void checkLiveness() {
         if (transport.isKeyRevoked(remoteKeyHash) || !isProcessAdmitted()) {
             close();

@@ -77,7 +77,10 @@ record PeerHello(
         return sender.identity.generations().getGeneration(nodeId);
     }
 
-    /** Returns the version of the hello that {@code input} starts with. Every release sends {@link #BASE_BYTES} at least. */
+    /**
+     * Returns the version of the hello that {@code input} starts with. Every release sends {@link #BASE_BYTES} at
+     * least.
+     */
     static int peekVersion(ByteBuf input) throws ProtocolException {
         if (input.getInt(input.readerIndex()) != MAGIC) {
             throw new ProtocolException("the first message is not a peer hello");

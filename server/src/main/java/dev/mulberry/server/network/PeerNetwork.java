@@ -39,10 +39,11 @@ import org.slf4j.event.Level;
 /**
  * Opens and authenticates a node's peer connections. Thread-safe.
  *
- * <p>A connection reaches a loop only if the other side has a certificate of the cluster's authority, the node that
- * the certificate names is in the {@link PeerDirectory}, its key is not revoked, and both agree on the number of sites
- * and shards. Until then the accepting side sends nothing. Removing a node from the cluster file therefore revokes its certificate. Both sides
- * must also pass the {@link PeerAdmission} and, within a site, the {@link DuplicateDetector}. The hello tells a refused peer why.
+ * <p>A connection reaches a loop only if the other side has a certificate of the cluster's authority, the node that the
+ * certificate names is in the {@link PeerDirectory}, its key is not revoked, and both agree on the number of sites and
+ * shards. Until then the accepting side sends nothing. Removing a node from the cluster file therefore revokes its
+ * certificate. Both sides must also pass the {@link PeerAdmission} and, within a site, the {@link DuplicateDetector}.
+ * The hello tells a refused peer why.
  */
 public final class PeerNetwork {
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerNetwork.class);

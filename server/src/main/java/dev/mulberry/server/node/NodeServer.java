@@ -86,7 +86,8 @@ public final class NodeServer {
     /**
      * Throws if another process has this node's name.
      *
-     * @throws ConfigurationException if that process answers at the node's address, so that a restart would be refused too
+     * @throws ConfigurationException if that process answers at the node's address, so that a restart would be refused
+     *     too
      * @throws IllegalStateException if it started later. It may have ended since, which a restart finds out
      */
     public void requireUniqueProcess() {

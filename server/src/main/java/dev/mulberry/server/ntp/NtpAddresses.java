@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The addresses that each configured NTP server may be polled at. An address belongs to the first entry that resolves to
- * it, and an entry with no address of its own is an alias, which has no vote. Thread-safe.
+ * The addresses that each configured NTP server may be polled at. An address belongs to the first entry that resolves
+ * to it, and an entry with no address of its own is an alias, which has no vote. Thread-safe.
  */
 final class NtpAddresses {
     interface Resolver {

@@ -15,8 +15,8 @@ import org.slf4j.LoggerFactory;
 /**
  * An existing file, opened with {@code O_DSYNC} for the writes of an {@link IoUring}.
  *
- * <p>Such a write can outlive a killed process, and with it the lock of the data directory. So the file has an <em>open file
- * description lock</em>, which Linux releases only when the descriptor is closed and its last write has ended.
+ * <p>Such a write can outlive a killed process, and with it the lock of the data directory. So the file has an <em>open
+ * file description lock</em>, which Linux releases only when the descriptor is closed and its last write has ended.
  */
 public final class DsyncFile implements Closeable {
     /** Discards writes. All processes share it, so it is not locked. */
@@ -38,7 +38,9 @@ public final class DsyncFile implements Closeable {
     private final int descriptor;
     private final boolean isDirect;
 
-    /** Opens and locks {@code path}. If {@code mayUseDirectIo}, it uses {@code O_DIRECT} where the file system has it. */
+    /**
+     * Opens and locks {@code path}. If {@code mayUseDirectIo}, it uses {@code O_DIRECT} where the file system has it.
+     */
     public DsyncFile(Path path, boolean mayUseDirectIo) throws IOException {
         this.path = path;
         try (Arena arena = Arena.ofConfined()) {
@@ -94,8 +96,9 @@ public final class DsyncFile implements Closeable {
     }
 
     /**
-     * A direct write over pages that replay has cached cannot start at once, so the ring hands it to a worker thread, which waits for
-     * a CPU; see journal/decisions/checkpoint-schedule.md. The call is only advice, so its result is ignored.
+     * A direct write over pages that replay has cached cannot start at once, so the ring hands it to a worker thread,
+     * which waits for a CPU; see journal/decisions/checkpoint-schedule.md. The call is only advice, so its result is
+     * ignored.
      */
     private void dropCachedPages() throws IOException {
         var _ = new LibcFunction("posix_fadvise", "dropping the cached pages of " + path)

@@ -23,8 +23,8 @@ public final class HugePages {
     private HugePages() {}
 
     /**
-     * Returns the bytes of the heap that are now on huge pages, which is 0 before Linux 6.1 and with other collectors. It stops after
-     * {@code timeout}, because the kernel can take minutes on a busy host.
+     * Returns the bytes of the heap that are now on huge pages, which is 0 before Linux 6.1 and with other collectors.
+     * It stops after {@code timeout}, because the kernel can take minutes on a busy host.
      */
     public static long collapseHeap(Duration timeout) {
         long startNanos = System.nanoTime();
@@ -47,7 +47,10 @@ public final class HugePages {
         return collapseRange(Long.parseLong(fields[0], 16), Long.parseLong(fields[1], 16), isExpired);
     }
 
-    /** Returns the bytes of an aligned range that are now on huge pages. It asks page by page, because one call gives up at the first page that is busy. */
+    /**
+     * Returns the bytes of an aligned range that are now on huge pages. It asks page by page, because one call gives up
+     * at the first page that is busy.
+     */
     public static long collapseRange(long startAddress, long endAddress) {
         return collapseRange(startAddress, endAddress, () -> false);
     }

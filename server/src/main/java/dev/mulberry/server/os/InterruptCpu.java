@@ -7,8 +7,9 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Finds the CPU that completes most disk requests, as on a virtual disk with one queue. Frequent commits keep it busy with
- * interrupts, but the scheduler may still count it as idle, and a thread that it puts there runs a hundred times slower.
+ * Finds the CPU that completes most disk requests, as on a virtual disk with one queue. Frequent commits keep it busy
+ * with interrupts, but the scheduler may still count it as idle, and a thread that it puts there runs a hundred times
+ * slower.
  */
 public final class InterruptCpu {
     /** With fewer CPUs, losing one costs more than the interrupts do. */

@@ -11,8 +11,8 @@ import org.agrona.BufferUtil;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * A Linux io_uring with at most one write in flight. One thread submits all writes. The kernel posts a completion when that
- * thread next returns from any system call, and wakes the thread if it sleeps.
+ * A Linux io_uring with at most one write in flight. One thread submits all writes. The kernel posts a completion when
+ * that thread next returns from any system call, and wakes the thread if it sleeps.
  */
 public final class IoUring implements WriteQueue, Closeable {
     private static final Set<String> ARCHITECTURES = Set.of("amd64", "aarch64");
@@ -143,7 +143,10 @@ public final class IoUring implements WriteQueue, Closeable {
         return result;
     }
 
-    /** Blocks the submitting thread until {@link #hasCompletion} holds, {@code timeoutNanos} have passed, or a signal arrives. */
+    /**
+     * Blocks the submitting thread until {@link #hasCompletion} holds, {@code timeoutNanos} have passed, or a signal
+     * arrives.
+     */
     public void awaitCompletion(long timeoutNanos) {
         long seconds = TimeUnit.NANOSECONDS.toSeconds(timeoutNanos);
         pollArguments.putInt(0, descriptor);

@@ -11,8 +11,8 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 
 /**
- * A function of the C library on 64-bit Linux that takes integers or addresses, and returns -1 on failure. Unlike {@link
- * Posix#callFunction}, it is linked once and reports {@code errno}. Used by one thread at a time.
+ * A function of the C library on 64-bit Linux that takes integers or addresses, and returns -1 on failure. Unlike
+ * {@link Posix#callFunction}, it is linked once and reports {@code errno}. Used by one thread at a time.
  */
 final class LibcFunction {
     /** The calling conventions let a function ignore surplus arguments, so one signature serves all. */

@@ -12,15 +12,16 @@ import java.lang.foreign.SymbolLookup;
 import java.util.List;
 
 /**
- * Makes a killed or crashed process close its sockets at once, so that peers and clients need no short timeout to notice.
+ * Makes a killed or crashed process close its sockets at once, so that peers and clients need no short timeout to
+ * notice.
  *
- * <p>Linux frees a process's memory before it closes its files, which takes hundreds of milliseconds for a node. It then
- * closes the oldest sockets, which are the peers', last, and does so on the thread that exits last, which has a low
- * priority. The <em>holder</em> is a child process that shares the address space and the descriptor table, so both
+ * <p>Linux frees a process's memory before it closes its files, which takes hundreds of milliseconds for a node. It
+ * then closes the oldest sockets, which are the peers', last, and does so on the thread that exits last, which has a
+ * low priority. The <em>holder</em> is a child process that shares the address space and the descriptor table, so both
  * outlive the node. When the node has exited, it closes the descriptors in the right order, and then exits too.
  *
- * <p>When process 1 of a container exits, Linux kills the holder before it can close anything. There the holder shares only
- * the memory, so that the node's own exit closes the sockets without first freeing it. It then has a copy of the
+ * <p>When process 1 of a container exits, Linux kills the holder before it can close anything. There the holder shares
+ * only the memory, so that the node's own exit closes the sockets without first freeing it. It then has a copy of the
  * descriptor table, and must be started before the node opens a socket or locks a file.
  *
  * <p>The holder cannot run Java. Its program is a chain of system calls, linked with {@code makecontext(3)}.

@@ -61,7 +61,10 @@ public final class Posix {
                 : 0;
     }
 
-    /** Makes a thread run only on a CPU that is otherwise idle, and returns whether Linux accepted that. It cannot be undone. */
+    /**
+     * Makes a thread run only on a CPU that is otherwise idle, and returns whether Linux accepted that. It cannot be
+     * undone.
+     */
     public static boolean setIdlePolicy(int threadId) {
         try (Arena arena = Arena.ofConfined()) {
             FunctionDescriptor descriptor = FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS);

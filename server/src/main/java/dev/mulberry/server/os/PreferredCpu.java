@@ -10,9 +10,9 @@ import java.util.stream.Stream;
 /**
  * Keeps a loop on its own CPU, but lets Linux move it to a fallback CPU while another thread occupies that one.
  *
- * <p>A kernel without preemption runs some of its threads for up to 100 ms, and a strictly pinned loop waits that long. Linux
- * wakes a thread on its previous CPU if that is idle, so a loop with a wider mask normally stays where it is, also after a move.
- * A second thread therefore moves it back at intervals. See journal/decisions/preferred-cpu.md.
+ * <p>A kernel without preemption runs some of its threads for up to 100 ms, and a strictly pinned loop waits that long.
+ * Linux wakes a thread on its previous CPU if that is idle, so a loop with a wider mask normally stays where it is,
+ * also after a move. A second thread therefore moves it back at intervals. See journal/decisions/preferred-cpu.md.
  */
 public final class PreferredCpu {
     private static final Duration RETURN_INTERVAL = Duration.ofMillis(50);
@@ -34,7 +34,10 @@ public final class PreferredCpu {
         allowedCpus = Stream.concat(Stream.of(cpu), fallbackCpus.stream()).toList();
     }
 
-    /** Applies until the current thread ends. Returns false, and changes nothing, if the process may not use {@code cpu}. */
+    /**
+     * Applies until the current thread ends. Returns false, and changes nothing, if the process may not use
+     * {@code cpu}.
+     */
     public static boolean assignToCurrentThread(int cpu, List<Integer> fallbackCpus) {
         if (!CpuAffinity.restrictCurrentThread(List.of(cpu))) {
             return false;

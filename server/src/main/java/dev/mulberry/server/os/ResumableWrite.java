@@ -2,7 +2,10 @@ package dev.mulberry.server.os;
 
 import java.io.IOException;
 
-/** Tracks the unwritten remainder of one write across transient errors and short writes. Reusable, and confined to one thread. */
+/**
+ * Tracks the unwritten remainder of one write across transient errors and short writes. Reusable, and confined to one
+ * thread.
+ */
 public final class ResumableWrite {
     private static final int EINTR = 4;
     private static final int EAGAIN = 11;
@@ -35,7 +38,10 @@ public final class ResumableWrite {
         return result == 1;
     }
 
-    /** Takes the queue's completion. Returns true once every byte is written, and false if a remainder must be submitted. */
+    /**
+     * Takes the queue's completion. Returns true once every byte is written, and false if a remainder must be
+     * submitted.
+     */
     public boolean takeCompletion() throws IOException {
         int result = queue.takeCompletion();
         if (result > 0) {

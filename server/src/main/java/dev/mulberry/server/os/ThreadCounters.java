@@ -16,7 +16,9 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
-/** The counters of the thread that creates this object, and only for its use. Those that need Linux stay 0 elsewhere. */
+/**
+ * The counters of the thread that creates this object, and only for its use. Those that need Linux stay 0 elsewhere.
+ */
 public final class ThreadCounters implements AutoCloseable {
     private static final Path SCHEDULER_FILE = Path.of("/proc/thread-self/schedstat");
     private static final int RUSAGE_THREAD = 1;
@@ -101,7 +103,10 @@ public final class ThreadCounters implements AutoCloseable {
                 usage.getAtIndex(JAVA_LONG, MINOR_FAULTS) + usage.getAtIndex(JAVA_LONG, MAJOR_FAULTS));
     }
 
-    /** Reads the second of the file's three numbers. After a failure the value stays, because a loop must not end for it. */
+    /**
+     * Reads the second of the file's three numbers. After a failure the value stays, because a loop must not end for
+     * it.
+     */
     private void readRunQueueTime() {
         try {
             if (schedulerFile == null || schedulerFile.read(schedulerText.clear(), 0) <= 0) {

@@ -128,7 +128,10 @@ public final class CertificateAuthority {
                         .equals(getHostNames(node));
     }
 
-    /** Returns whether {@code certificate} is near its expiry or not yet valid, or lacks an extension that strict clients require. */
+    /**
+     * Returns whether {@code certificate} is near its expiry or not yet valid, or lacks an extension that strict
+     * clients require.
+     */
     static boolean needsRenewal(X509Certificate certificate) {
         return certificate.getNotAfter().toInstant().isBefore(Instant.now().plus(RENEWAL_PERIOD))
                 || certificate.getNotBefore().toInstant().isAfter(Instant.now())
@@ -183,7 +186,9 @@ public final class CertificateAuthority {
         writeCertificate(builder, file);
     }
 
-    /** RFC 5280 requires the key identifiers, and a client that verifies strictly refuses a certificate without them. */
+    /**
+     * RFC 5280 requires the key identifiers, and a client that verifies strictly refuses a certificate without them.
+     */
     private X509v3CertificateBuilder createBuilder(X500Principal subject, PublicKey key, Duration validity)
             throws IOException {
         Instant now = Instant.now();

@@ -36,7 +36,10 @@ public final class ClusterCredentials {
                 cluster.getOperatorHashFile(), SecretHash.hashSecret(secret).sha256() + "\n");
     }
 
-    /** A renewal keeps the key, so that old and new certificates work together. A node that changes its host gets a new one. */
+    /**
+     * A renewal keeps the key, so that old and new certificates work together. A node that changes its host gets a new
+     * one.
+     */
     private static void updateCertificate(
             ClusterConfiguration cluster, NodeConfiguration node, CertificateAuthority authority) throws IOException {
         Path certificateFile = cluster.getCertificateFile(node);

@@ -61,8 +61,8 @@ public final class EventRing {
     }
 
     /**
-     * Writes one line of JSON for each event that ended at or after {@code sinceNanos}. The first event after overwritten ones
-     * is marked {@code "after_gap"}.
+     * Writes one line of JSON for each event that ended at or after {@code sinceNanos}. The first event after
+     * overwritten ones is marked {@code "after_gap"}.
      */
     public void writeEvents(String threadName, long sinceNanos, Writer output) throws IOException {
         Instant wallOrigin = Instant.now().minusNanos(System.nanoTime());

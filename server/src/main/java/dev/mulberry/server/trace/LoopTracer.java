@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The flight recorder of one event loop. Only {@link #writeEvents} may be called from another thread.
  *
- * <p>The kernel's counters say what a thread did during a stall. Reading them takes three system calls, so they are read only
- * after a stall and once per {@link #SAMPLE_INTERVAL_NANOS}. The iterations between that sample and the stall were short, and
- * count as CPU time. See journal/decisions/flight-recorder.md.
+ * <p>The kernel's counters say what a thread did during a stall. Reading them takes three system calls, so they are
+ * read only after a stall and once per {@link #SAMPLE_INTERVAL_NANOS}. The iterations between that sample and the stall
+ * were short, and count as CPU time. See journal/decisions/flight-recorder.md.
  */
 @SuppressWarnings("EnumOrdinal")
 public final class LoopTracer implements AutoCloseable {
@@ -79,12 +79,17 @@ public final class LoopTracer implements AutoCloseable {
         totalStageNanos = 0;
     }
 
-    /** For a loop that knows only when it is polled, once per interval. Half of {@code intervalNanos} counts as its sleep. */
+    /**
+     * For a loop that knows only when it is polled, once per interval. Half of {@code intervalNanos} counts as its
+     * sleep.
+     */
     public void recordPoll(long intervalNanos, long nowNanos) {
         recordIteration(intervalNanos / 2, Math.min(nowNanos, previousEndNanos + intervalNanos / 2), nowNanos);
     }
 
-    /** The entry's events are among those from {@code firstIndex} to {@code lastIndex} in the shard's local origin log. */
+    /**
+     * The entry's events are among those from {@code firstIndex} to {@code lastIndex} in the shard's local origin log.
+     */
     public void recordEntry(
             int shard, long firstIndex, long lastIndex, long arrivalNanos, long proposalNanos, long appliedNanos) {
         if (entries.isSlow(appliedNanos - arrivalNanos)) {

@@ -10,7 +10,10 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.concurrent.ringbuffer.ManyToOneRingBuffer;
 import org.agrona.concurrent.ringbuffer.RingBufferDescriptor;
 
-/** Takes the branches of small shared classes that only real load reaches, before the compiler inlines those classes without them. */
+/**
+ * Takes the branches of small shared classes that only real load reaches, before the compiler inlines those classes
+ * without them.
+ */
 final class LibraryWarmUp {
     private static final int ITERATION_COUNT = 100_000;
 

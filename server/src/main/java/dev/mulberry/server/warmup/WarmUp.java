@@ -43,7 +43,10 @@ public final class WarmUp {
 
     private static final int MIN_INTERVALS_PER_ROUND = 3;
 
-    /** The compiler selects methods by their call counts, so a slow machine needs more intervals; see journal/measurements/restart-time.md. */
+    /**
+     * The compiler selects methods by their call counts, so a slow machine needs more intervals; see
+     * journal/measurements/restart-time.md.
+     */
     static final int MIN_REPORTS_PER_ROUND = 40_000;
 
     /** Two throwaway clusters at once need about 400 MiB beside the real node. */
@@ -53,8 +56,8 @@ public final class WarmUp {
     private static final int ENGINE_WARM_UP_SECONDS = 65;
 
     /**
-     * The rest of the limit is for stopping the throwaway nodes and returning their memory. On a ready node, that has blocked the
-     * loops for seconds; see journal/measurements/where-the-time-goes.md.
+     * The rest of the limit is for stopping the throwaway nodes and returning their memory. On a ready node, that has
+     * blocked the loops for seconds; see journal/measurements/where-the-time-goes.md.
      */
     private static final int TRADING_TIME_PERCENT = 67;
 
@@ -74,8 +77,8 @@ public final class WarmUp {
     private WarmUp() {}
 
     /**
-     * Blocks for {@link NodeResources#maxWarmUpTime} at most, after which the throwaway cluster stops in the background. A failure is
-     * only logged, because a cold node is slow but correct.
+     * Blocks for {@link NodeResources#maxWarmUpTime} at most, after which the throwaway cluster stops in the
+     * background. A failure is only logged, because a cold node is slow but correct.
      *
      * @param scratchDirectory receives the throwaway credentials, and is deleted
      * @param timeSource the node's own, because compiled code is specific to the classes that it has seen
@@ -158,7 +161,10 @@ public final class WarmUp {
         }
     }
 
-    /** Trades for at least one interval after {@code previousRound} has ended, and adds its execution reports to that one's. */
+    /**
+     * Trades for at least one interval after {@code previousRound} has ended, and adds its execution reports to that
+     * one's.
+     */
     private static long runRound(
             ClusterConfiguration configuration,
             TimeSource timeSource,

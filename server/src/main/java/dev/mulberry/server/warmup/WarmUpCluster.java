@@ -41,8 +41,8 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Three small nodes for each site of the real cluster, inside this process. They keep their files in memory, listen on loopback only, and
- * have their own certificate authority, so nothing can pass between them and the real cluster.
+ * Three small nodes for each site of the real cluster, inside this process. They keep their files in memory, listen on
+ * loopback only, and have their own certificate authority, so nothing can pass between them and the real cluster.
  */
 final class WarmUpCluster implements PeerDirectory {
     static final Duration SITE_PAUSE_DURATION = Duration.ofSeconds(3);

@@ -18,8 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
- * The venue controls of the warm-up. Each applies to only some accounts or instruments, and refuses a few requests, so that the compiler
- * sees both outcomes of every check.
+ * The venue controls of the warm-up. Each applies to only some accounts or instruments, and refuses a few requests, so
+ * that the compiler sees both outcomes of every check.
  */
 final class WarmUpControls {
     static final long REFERENCE_PRICE = Prices.parse("100");
@@ -29,7 +29,10 @@ final class WarmUpControls {
     private static final long LOT_SIZE = 5;
     private static final int CLIENT_FIRM_COUNT = 20;
 
-    /** Firm N may trade 2^N times this value, so the first firms reach their limits and the next ones refill their shards. */
+    /**
+     * Firm N may trade 2^N times this value, so the first firms reach their limits and the next ones refill their
+     * shards.
+     */
     private static final long MIN_DAILY_VALUE = 20_000;
 
     private static final long MAX_ORDER_VALUE = 150_000;

@@ -136,7 +136,10 @@ final class WarmUpTraffic implements AutoCloseable {
         traders = sessions.subList(dealerSessionCount, sessions.size());
     }
 
-    /** Turns on the {@link WarmUpControls}, and returns false if a command fails, as it may in a failover. It can be repeated. */
+    /**
+     * Turns on the {@link WarmUpControls}, and returns false if a command fails, as it may in a failover. It can be
+     * repeated.
+     */
     boolean tryEnableControls() throws InterruptedException, TimeoutException {
         List<Session> dealersOfFirstSite = IntStream.range(0, DEALER_COUNT)
                 .mapToObj(index -> dealers.get(index * siteCount))

@@ -55,7 +55,9 @@ class MemoryHolderTest {
         }
     }
 
-    /** A stopped second holder keeps the memory and the descriptor table, so only an explicit close ends the connection. */
+    /**
+     * A stopped second holder keeps the memory and the descriptor table, so only an explicit close ends the connection.
+     */
     @Test
     void closesTheSocketOfAKilledProcessBeforeItsMemoryIsFreed() throws IOException, InterruptedException {
         startProcess(List.of(), 2);
@@ -78,7 +80,9 @@ class MemoryHolderTest {
         }
     }
 
-    /** The holder of process 1 is killed with it, and a socket that it shared would stay open until the memory is freed. */
+    /**
+     * The holder of process 1 is killed with it, and a socket that it shared would stay open until the memory is freed.
+     */
     @Test
     void sharesNoSocketWithProcess1() throws IOException, InterruptedException {
         assumeThat(runCommand(List.of("sh", "-c", String.join(" ", AS_PROCESS_1) + " true")))

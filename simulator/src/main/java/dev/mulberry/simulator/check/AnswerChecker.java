@@ -14,9 +14,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Checks that each final answer means what docs/integrating/protocol.md says: its reason and its filled total are true when it is logged,
- * and no later event contradicts it. A site that has been declared lost continues from events that no other site has, so its
- * later events are recorded but not checked.
+ * Checks that each final answer means what docs/integrating/protocol.md says: its reason and its filled total are true
+ * when it is logged, and no later event contradicts it. A site that has been declared lost continues from events that
+ * no other site has, so its later events are recorded but not checked.
  */
 final class AnswerChecker {
     /** The events that concern one request. */

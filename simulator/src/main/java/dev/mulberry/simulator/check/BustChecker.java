@@ -25,7 +25,10 @@ import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the busts of one operator, and what readers and parties learn of them. {@link EscrowChecker} shows that none returns quantity. */
+/**
+ * Checks the busts of one operator, and what readers and parties learn of them. {@link EscrowChecker} shows that none
+ * returns quantity.
+ */
 public final class BustChecker {
     private static final Comparator<CommittedEvent> HISTORY_ORDER = Comparator.comparingLong(
                     (CommittedEvent committed) -> committed.event().getTimestamp())

@@ -36,7 +36,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Connects the safety checkers to the replicas and the clients of one simulation. */
 public final class Checkers {
-    /** A shard remembers one mass cancel for this many requests, and at least {@link #MIN_RETAINED_MASS_CANCEL_COUNT}. */
+    /**
+     * A shard remembers one mass cancel for this many requests, and at least {@link #MIN_RETAINED_MASS_CANCEL_COUNT}.
+     */
     private static final int RETAINED_REQUESTS_PER_MASS_CANCEL = 32;
 
     private static final int MIN_RETAINED_MASS_CANCEL_COUNT = 256;
@@ -161,7 +163,10 @@ public final class Checkers {
         return requestChecker;
     }
 
-    /** Returns whether {@code request} has run, and is still within the age and the count for which its shard must keep its answers. */
+    /**
+     * Returns whether {@code request} has run, and is still within the age and the count for which its shard must keep
+     * its answers.
+     */
     boolean isRemembered(int accountId, Request request) {
         long retentionNanos = EngineSettings.createDefault(0, 1).requestRetentionNanos();
         return requestChecker.hasRecentlyStarted(
@@ -226,7 +231,10 @@ public final class Checkers {
             checkApplication(committed, engine.getFrontier());
         }
 
-        /** Shows the checkers the events for which a replacement site has adopted a snapshot, as if it had imported them. */
+        /**
+         * Shows the checkers the events for which a replacement site has adopted a snapshot, as if it had imported
+         * them.
+         */
         private void recordInheritedEvents() {
             if (getViewKey().siteIncarnation() == 0 || viewsWithSnapshot.contains(getViewKey())) {
                 return;

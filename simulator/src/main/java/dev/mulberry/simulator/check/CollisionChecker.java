@@ -16,8 +16,8 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks the sessions of processes that have generated one request id. Only the session whose tag is in the first event takes a report
- * for its outcome, no session whose request runs reports a rejection, and each gets an answer.
+ * Checks the sessions of processes that have generated one request id. Only the session whose tag is in the first event
+ * takes a report for its outcome, no session whose request runs reports a rejection, and each gets an answer.
  */
 public final class CollisionChecker {
     private final List<Sender> senders = new ArrayList<>();
@@ -37,7 +37,9 @@ public final class CollisionChecker {
         return senders.getLast();
     }
 
-    /** Describes a session without an answer, if there is one. It also checks each rejection against the events since. */
+    /**
+     * Describes a session without an answer, if there is one. It also checks each rejection against the events since.
+     */
     public Optional<String> findMissingOutcome() {
         senders.forEach(Sender::checkRejection);
         return senders.stream()
@@ -73,7 +75,10 @@ public final class CollisionChecker {
             hasEnded = false;
         }
 
-        /** Calls {@code handler} after each {@code OUTCOME_UNKNOWN}, unless a resend could reach the replacement of a lost site. */
+        /**
+         * Calls {@code handler} after each {@code OUTCOME_UNKNOWN}, unless a resend could reach the replacement of a
+         * lost site.
+         */
         public void setUnknownOutcomeHandler(Runnable handler) {
             unknownOutcomeHandler = handler;
         }

@@ -125,7 +125,10 @@ public final class CommittedLogs {
         return known;
     }
 
-    /** Returns the events up to {@code positions}, in a causal order. The replacement {@code site} lacks them, so both survivors must have them. */
+    /**
+     * Returns the events up to {@code positions}, in a causal order. The replacement {@code site} lacks them, so both
+     * survivors must have them.
+     */
     List<CommittedEvent> recordSnapshotAdoption(int site, int shard, List<IndexAndHash> positions) {
         for (int origin = 0; origin < positions.size(); origin++) {
             IndexAndHash position = positions.get(origin);

@@ -58,7 +58,9 @@ public final class ConvergenceChecker {
                 .or(this::findUnfinishedTrigger);
     }
 
-    /** Checks that replicas at one index have one state, and that each site's ledger agrees with the committed fills. */
+    /**
+     * Checks that replicas at one index have one state, and that each site's ledger agrees with the committed fills.
+     */
     public void checkStates(List<Instrument> instruments) {
         Map<List<Long>, Long> hashesByPosition = new HashMap<>();
         for (Shard replica : getReplicas()) {

@@ -27,8 +27,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Judges fills, books and reports by the commands that were sent and answered, and reads no permission from a node. No firm trades with
- * itself, and a site that has acknowledged a block neither fills nor shows a blocked posting until an unblock may have followed.
+ * Judges fills, books and reports by the commands that were sent and answered, and reads no permission from a node. No
+ * firm trades with itself, and a site that has acknowledged a block neither fills nor shows a blocked posting until an
+ * unblock may have followed.
  */
 public final class CounterpartyChecker {
     /** Names one permission. {@code byDealer} tells the dealer's own from the operators'. */
@@ -140,8 +141,8 @@ public final class CounterpartyChecker {
     }
 
     /**
-     * @param isAtLeader false if no serving leader applies the event first. It may then be from an entry that a failed leader had
-     *     stamped, which precedes a block that was answered while the shard had no leader
+     * @param isAtLeader false if no serving leader applies the event first. It may then be from an entry that a failed
+     *     leader had stamped, which precedes a block that was answered while the shard had no leader
      */
     void checkCommit(CommittedEvent committed, boolean isAtLeader) {
         Event event = committed.event();

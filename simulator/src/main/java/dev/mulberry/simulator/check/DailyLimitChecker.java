@@ -21,8 +21,8 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Checks that no fill takes the value of its firm's fills on that day, at all sites, above the limit that its shard knows. A limit that
- * the operator has raised since counts too, because other shards may already use it.
+ * Checks that no fill takes the value of its firm's fills on that day, at all sites, above the limit that its shard
+ * knows. A limit that the operator has raised since counts too, because other shards may already use it.
  */
 final class DailyLimitChecker {
     /** The order in which the operator set them. */

@@ -20,7 +20,10 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntToLongFunction;
 
-/** Checks, in true time, that no fill is stamped after its order's quota wait or its posting's suspension timeout, and no request starts after its expiry. */
+/**
+ * Checks, in true time, that no fill is stamped after its order's quota wait or its posting's suspension timeout, and
+ * no request starts after its expiry.
+ */
 final class DeadlineChecker {
     /** The last attempt of an order may be this late. */
     private static final long MAX_TIMER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -129,7 +132,10 @@ final class DeadlineChecker {
         }
     }
 
-    /** Nearly every entry has a reading of its own. Otherwise the earliest time that the readings around it allow counts. */
+    /**
+     * Nearly every entry has a reading of its own. Otherwise the earliest time that the readings around it allow
+     * counts.
+     */
     long getTrueStampNanos(CommittedEvent committed) {
         long wallNanos = HybridTimestamp.getPhysicalNanos(committed.event().getWallNanos());
         NavigableMap<Long, Long> readings =

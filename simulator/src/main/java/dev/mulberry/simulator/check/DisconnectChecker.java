@@ -22,8 +22,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Checks cancel-on-disconnect. A site withdraws only an account that asked for it or was disabled, and ends all that its site knew of that
- * account and nothing later. No site that has its event fills a target, and none is live after the heal.
+ * Checks cancel-on-disconnect. A site withdraws only an account that asked for it or was disabled, and ends all that
+ * its site knew of that account and nothing later. No site that has its event fills a target, and none is live after
+ * the heal.
  */
 final class DisconnectChecker {
     /** An ACCOUNT_WITHDRAWN event, and the views that have applied it. */

@@ -139,7 +139,10 @@ final class EscrowChecker {
                 cause);
     }
 
-    /** Returns the most that requests can have added which ran only at a lost site. One that also ran at a survivor counts once. */
+    /**
+     * Returns the most that requests can have added which ran only at a lost site. One that also ran at a survivor
+     * counts once.
+     */
     private long computeVoidIssuedQuantity(Posting posting) {
         long voidQuantity = findMaxLimit(
                 posting,

@@ -8,7 +8,10 @@ import dev.mulberry.engine.event.EventType;
 import dev.mulberry.protocol.Instrument;
 import java.util.List;
 
-/** Checks that an instrument whose lot size was set before its first posting is posted, split, moved and filled in whole lots. */
+/**
+ * Checks that an instrument whose lot size was set before its first posting is posted, split, moved and filled in whole
+ * lots.
+ */
 public record LotSizeChecker(Instrument instrument, int lotSize) {
     private static final List<EventField> QUANTITY_FIELDS =
             List.of(EventField.QUANTITY, EventField.QUANTITY_A, EventField.QUANTITY_B, EventField.QUANTITY_C);

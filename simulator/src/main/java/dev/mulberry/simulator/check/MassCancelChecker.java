@@ -26,11 +26,13 @@ import java.util.stream.Stream;
  * Checks four properties against the {@link MassCancelModel}:
  *
  * <ul>
- *   <li>Complete: a site that has a mass cancel fills nothing whose own site had not received it, and stops such a posting at its import.
- *   <li>Sparing: a mass cancel ends nothing that a site accepted after receiving it, or that its own session sent after it.
+ *   <li>Complete: a site that has a mass cancel fills nothing whose own site had not received it, and stops such a
+ *       posting at its import.
+ *   <li>Sparing: a mass cancel ends nothing that a site accepted after receiving it, or that its own session sent after
+ *       it.
  *   <li>Converged: after the heal, nothing is live that a surviving mass cancel must end.
- *   <li>Withdrawn: what a session sent before a mass cancel neither starts nor fills at a site that has accepted that mass cancel from it,
- *       and is not live anywhere after the heal.
+ *   <li>Withdrawn: what a session sent before a mass cancel neither starts nor fills at a site that has accepted that
+ *       mass cancel from it, and is not live anywhere after the heal.
  * </ul>
  */
 final class MassCancelChecker {
@@ -109,7 +111,9 @@ final class MassCancelChecker {
         }
     }
 
-    /** Checks a posting after the entry that imported it at {@code view}. A fill would need quota there, which is rare. */
+    /**
+     * Checks a posting after the entry that imported it at {@code view}. A fill would need quota there, which is rare.
+     */
     void checkImport(ViewKey view, CommittedEvent posted, BooleanSupplier isUnstopped) {
         model.findStart(new RequestKey(
                         posted.event().getAccountId(), posted.event().getRequestId()))
@@ -189,7 +193,9 @@ final class MassCancelChecker {
                 start);
     }
 
-    /** A session repeats its mass cancels before its next request. Another process's copy of either has no such order. */
+    /**
+     * A session repeats its mass cancels before its next request. Another process's copy of either has no such order.
+     */
     private boolean mustSpareInSession(RequestKey cancel, RequestKey target) {
         Start start = model.findStart(target).orElseThrow();
         return model.precedesInSession(cancel, target.requestId())
@@ -207,7 +213,10 @@ final class MassCancelChecker {
                 && copy.get(EventField.SENDER_ID) != Protocol.NO_SENDER_ID;
     }
 
-    /** Returns the accepted mass cancels that the session of {@code request} sent after it, for the instrument of {@code committed}. */
+    /**
+     * Returns the accepted mass cancels that the session of {@code request} sent after it, for the instrument of
+     * {@code committed}.
+     */
     private Stream<Acceptance> findAcceptances(RequestKey request, CommittedEvent committed) {
         return acceptancesByAccount.getOrDefault(request.accountId(), List.of()).stream()
                 .filter(acceptance ->

@@ -21,8 +21,9 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * The reference model of mass cancels: which of them must, and which may, end each posting and order. It knows the true order of all
- * sends and applications, and reads no clock. A close that cancels postings and a disable are mass cancels with a negative id.
+ * The reference model of mass cancels: which of them must, and which may, end each posting and order. It knows the true
+ * order of all sends and applications, and reads no clock. A close that cancels postings and a disable are mass cancels
+ * with a negative id.
  */
 final class MassCancelModel {
     private static final int SLOT_COUNT = 8;
@@ -124,7 +125,9 @@ final class MassCancelModel {
         }
     }
 
-    /** Sees each event of any origin at every replica that applies it. Returns whether this is the first of its site. */
+    /**
+     * Sees each event of any origin at every replica that applies it. Returns whether this is the first of its site.
+     */
     boolean recordApplication(ViewKey viewKey, CommittedEvent committed) {
         View view = getView(viewKey);
         int origin = committed.id().origin();
@@ -150,7 +153,9 @@ final class MassCancelModel {
         return true;
     }
 
-    /** Returns the mass cancels in the scope of {@code start} of which {@code viewKey} has logged or imported a copy. */
+    /**
+     * Returns the mass cancels in the scope of {@code start} of which {@code viewKey} has logged or imported a copy.
+     */
     Stream<MassCancel> findAppliedMassCancels(ViewKey viewKey, Start start) {
         long[] lastIndexes = getView(viewKey).lastIndexes;
         return findMassCancels(start)
@@ -177,8 +182,9 @@ final class MassCancelModel {
     }
 
     /**
-     * Returns whether the site of {@code start} had received neither {@code massCancel} nor a later one of its session. Rules version 5
-     * dates a mass cancel by clocks, so one with such a copy is held only to what started before it was sent.
+     * Returns whether the site of {@code start} had received neither {@code massCancel} nor a later one of its session.
+     * Rules version 5 dates a mass cancel by clocks, so one with such a copy is held only to what started before it was
+     * sent.
      */
     boolean mustEnd(MassCancel massCancel, Start start) {
         boolean hasDatedCopy =
@@ -191,7 +197,10 @@ final class MassCancelModel {
                         .noneMatch(later -> later.precedesStart(start) && isSentBefore(massCancel.send, later.send));
     }
 
-    /** Returns whether the site of {@code start} had applied no copy of {@code massCancel}, and nothing that supersedes all copies. */
+    /**
+     * Returns whether the site of {@code start} had applied no copy of {@code massCancel}, and nothing that supersedes
+     * all copies.
+     */
     boolean mayEnd(MassCancel massCancel, Start start) {
         return mayEndBeyondLimits(massCancel, start)
                 || getView(start.view()).applicationsByScope.getOrDefault(massCancel.scope, List.of()).stream()
@@ -208,7 +217,10 @@ final class MassCancelModel {
                                 > start.lastIndexes().get(copy.id().origin()));
     }
 
-    /** Returns whether one session first sent {@code request} and then the higher {@code massCancelId}, which must therefore name it. */
+    /**
+     * Returns whether one session first sent {@code request} and then the higher {@code massCancelId}, which must
+     * therefore name it.
+     */
     boolean precedesInSession(RequestKey request, long massCancelId) {
         return streamSends(request).limit(1).anyMatch(send -> precedesMassCancel(request, send, massCancelId));
     }

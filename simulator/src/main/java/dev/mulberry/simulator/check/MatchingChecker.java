@@ -23,7 +23,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Checks that no fill passes over a price within its order's reach, that each entry's work is bounded, and finds crossed books. */
+/**
+ * Checks that no fill passes over a price within its order's reach, that each entry's work is bounded, and finds
+ * crossed books.
+ */
 final class MatchingChecker {
     private static final int FIRST_RULES_VERSION = 4;
 
@@ -105,7 +108,9 @@ final class MatchingChecker {
         }
     }
 
-    /** Describes an order that waits at the site of {@code engine} although a posting could fill it, if there is one. */
+    /**
+     * Describes an order that waits at the site of {@code engine} although a posting could fill it, if there is one.
+     */
     Optional<String> findCrossedOrder(ShardEngine engine) {
         return orders.entrySet().stream()
                 .filter(entry ->

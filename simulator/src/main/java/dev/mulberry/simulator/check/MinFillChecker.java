@@ -9,7 +9,10 @@ import dev.mulberry.protocol.Instrument;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Checks the fills, shares, moves and remainders of an instrument whose minimum fill quantity was set before its first posting. */
+/**
+ * Checks the fills, shares, moves and remainders of an instrument whose minimum fill quantity was set before its first
+ * posting.
+ */
 public record MinFillChecker(Instrument instrument, long minFillQuantity) {
     private record PostingName(int accountId, long requestId, long site) {}
 

@@ -22,8 +22,9 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Checks closes and disables against the operators' commands. Commands with one scope and id are one change. It ends what each site
- * accepted before that site had any of them, and nothing later. A site runs it before any event that followed it elsewhere.
+ * Checks closes and disables against the operators' commands. Commands with one scope and id are one change. It ends
+ * what each site accepted before that site had any of them, and nothing later. A site runs it before any event that
+ * followed it elsewhere.
  */
 final class OperatorChangeChecker {
     private static final int FIRST_RULES_VERSION = 5;
@@ -222,8 +223,9 @@ final class OperatorChangeChecker {
     }
 
     /**
-     * Requests also end with an operator's cancel, with a delisting, with cancel-on-disconnect, with the retirement of the site of a posting that has a suspension timeout, at a site where the
-     * account is still disabled, and beyond the limits of mass cancels.
+     * Requests also end with an operator's cancel, with a delisting, with cancel-on-disconnect, with the retirement of
+     * the site of a posting that has a suspension timeout, at a site where the account is still disabled, and beyond
+     * the limits of mass cancels.
      */
     private boolean hasOtherCause(RequestKey target, CommittedEvent start, Shard shard) {
         Event event = start.event();

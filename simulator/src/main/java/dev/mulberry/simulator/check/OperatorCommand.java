@@ -35,7 +35,10 @@ final class OperatorCommand {
 
     boolean hasFailed;
 
-    /** Whether a rolled-back site gave the change a sequence number that another site already has. No other site imports it. */
+    /**
+     * Whether a rolled-back site gave the change a sequence number that another site already has. No other site imports
+     * it.
+     */
     boolean reusesSequence;
 
     OperatorCommand(int site, Scope scope, String id, boolean hasId, long sendNanos, RestrictionVersion versionAtSend) {

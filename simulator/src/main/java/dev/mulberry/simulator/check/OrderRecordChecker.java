@@ -23,7 +23,10 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Checks that a request's first event has what the client sent, and that each fill names the best price that it passed over. */
+/**
+ * Checks that a request's first event has what the client sent, and that each fill names the best price that it passed
+ * over.
+ */
 final class OrderRecordChecker {
     private static final int FIRST_RULES_VERSION = 6;
 
@@ -41,7 +44,10 @@ final class OrderRecordChecker {
         }
     }
 
-    /** @param permittedPostings the instrument's postings that the event's account may trade, as the origin has them after the event */
+    /**
+     * @param permittedPostings the instrument's postings that the event's account may trade, as the origin has them
+     *     after the event
+     */
     void checkCommit(CommittedEvent committed, int rulesVersion, Supplier<List<PostingQuota>> permittedPostings) {
         Event event = committed.event();
         RequestKey key = new RequestKey(event.getAccountId(), event.getRequestId());

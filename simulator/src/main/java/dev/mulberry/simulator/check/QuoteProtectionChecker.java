@@ -16,8 +16,9 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Checks the quote protection of one dealer. Once a shard's own fills reach the limit within the interval, no further order fills there
- * before a withdrawal. A site triggers no more often than the dealer's trades allow, and each trigger reaches all its shards and the dealer.
+ * Checks the quote protection of one dealer. Once a shard's own fills reach the limit within the interval, no further
+ * order fills there before a withdrawal. A site triggers no more often than the dealer's trades allow, and each trigger
+ * reaches all its shards and the dealer.
  */
 final class QuoteProtectionChecker {
     private record Fill(long shardTimeNanos, long value, RequestKey order) {}

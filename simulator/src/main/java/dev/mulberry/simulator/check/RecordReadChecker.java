@@ -24,8 +24,8 @@ public record RecordReadChecker(CommittedLogs logs, Account reader) {
     /**
      * Checks the history of a request of {@code accountId}.
      *
-     * @param seenId an event of it that the session had read before. Unless retention or a lost site has removed any, the history must
-     *     hold all its events in that log up to this one
+     * @param seenId an event of it that the session had read before. Unless retention or a lost site has removed any,
+     *     the history must hold all its events in that log up to this one
      */
     public void checkRequestHistory(
             int accountId, long requestId, List<HistoryPage.Event> events, EventId seenId, boolean mayBeArchived) {

@@ -36,7 +36,9 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Checks the trades and open requests that one account reads, and an operator's cancels, against the committed logs. */
+/**
+ * Checks the trades and open requests that one account reads, and an operator's cancels, against the committed logs.
+ */
 public final class ReportChecker {
     private static final Comparator<Trade> TIME_ORDER = Comparator.comparingLong(Trade::timestamp)
             .thenComparingInt(trade -> trade.fillId().shard())
@@ -90,7 +92,10 @@ public final class ReportChecker {
         }
     }
 
-    /** Returns the check of a list that is asked for now. It must hold what the session knows to be open, and nothing that it knows to have ended. */
+    /**
+     * Returns the check of a list that is asked for now. It must hold what the session knows to be open, and nothing
+     * that it knows to have ended.
+     */
     public Consumer<List<OpenRequest>> beginList(ReportFilter filter) {
         Map<RequestKey, EventId> knownStarts = new LinkedHashMap<>(startIdsByRequest);
         Set<RequestKey> knownEnds = Set.copyOf(endedRequests);
@@ -143,7 +148,10 @@ public final class ReportChecker {
         };
     }
 
-    /** Checks all trades of one reader. They must be complete up to {@code completeThroughTimestamp}, once the logs are final. */
+    /**
+     * Checks all trades of one reader. They must be complete up to {@code completeThroughTimestamp}, once the logs are
+     * final.
+     */
     public void checkTrades(TradeSelection selection, List<Trade> trades, long completeThroughTimestamp) {
         for (int index = 0; index < trades.size(); index++) {
             Trade trade = trades.get(index);
@@ -194,7 +202,10 @@ public final class ReportChecker {
         cancelTargets.add(new RequestKey(target.owner().accountId(), target.requestId()));
     }
 
-    /** Records that {@code site} has accepted an operator's cancel or, if {@code isFinal}, that no site may fill its target. */
+    /**
+     * Records that {@code site} has accepted an operator's cancel or, if {@code isFinal}, that no site may fill its
+     * target.
+     */
     public void recordCancelAnswer(OpenRequest target, int site, boolean isFinal) {
         int eventCount = logs.getEvents().size();
         IntPredicate isLost = logs.createLossTest();

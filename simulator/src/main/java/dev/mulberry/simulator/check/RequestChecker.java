@@ -95,7 +95,10 @@ final class RequestChecker {
                 || (event.hasFlag(Event.FLAG_FIRST) && event.getType() != EventType.ORDER_CANCELLED);
     }
 
-    /** Returns whether {@code request} has started, was sent after {@code minWallNanos}, and is among the last {@code requestCount} entries. */
+    /**
+     * Returns whether {@code request} has started, was sent after {@code minWallNanos}, and is among the last
+     * {@code requestCount} entries.
+     */
     boolean hasRecentlyStarted(int accountId, Request request, long minWallNanos, int requestCount) {
         Execution execution = getExecution(accountId, request.requestId());
         return execution.hasStarted

@@ -20,9 +20,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks the session of a restarted application, which resends requests that ran or may have run. None is refused as having
- * changed nothing, and each gets its outcome with all fills. {@code OUTCOME_UNKNOWN} needs a cause: the resend was refused before it
- * ran, the history with its answer is damaged or archived, or the shard may have evicted the request.
+ * Checks the session of a restarted application, which resends requests that ran or may have run. None is refused as
+ * having changed nothing, and each gets its outcome with all fills. {@code OUTCOME_UNKNOWN} needs a cause: the resend
+ * was refused before it ran, the history with its answer is damaged or archived, or the shard may have evicted the
+ * request.
  */
 public final class ResendChecker implements SessionListener {
     private final Map<Request, List<Report>> reportsByOpenRequest = new LinkedHashMap<>();

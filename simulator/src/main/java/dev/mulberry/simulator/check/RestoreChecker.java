@@ -73,7 +73,10 @@ public final class RestoreChecker {
         };
     }
 
-    /** Names a shard that is not halted, or that still has a posting, a waiting order or a pending request of the lost venue. */
+    /**
+     * Names a shard that is not halted, or that still has a posting, a waiting order or a pending request of the lost
+     * venue.
+     */
     public Optional<String> findUnfinishedShard(Cluster cluster) {
         for (int site = 0; site < manifest.siteCount(); site++) {
             for (int shard = 0; shard < manifest.shards().size(); shard++) {

@@ -111,7 +111,10 @@ public final class SessionChecker implements SessionListener {
         return tracked;
     }
 
-    /** Returns the listener for another session that resends {@code requests}. The client is then owed their outcomes too. */
+    /**
+     * Returns the listener for another session that resends {@code requests}. The client is then owed their outcomes
+     * too.
+     */
     public ResendChecker trackResends(List<Request> requests) {
         for (Request request : requests) {
             recorder.recordOccurrence("resend.requests", accountId, request);
@@ -122,7 +125,10 @@ public final class SessionChecker implements SessionListener {
         return resendCheckers.getLast();
     }
 
-    /** Records that this session repeats {@code massCancel} of another session at {@code site}. It hears of an acceptance only after a move. */
+    /**
+     * Records that this session repeats {@code massCancel} of another session at {@code site}. It hears of an
+     * acceptance only after a move.
+     */
     public void trackRepeat(MassCancel massCancel, int site) {
         TrackedRequest<MassCancel> tracked = new TrackedRequest<>(massCancel, accountId, site, logs.createLossTest());
         recorder.recordOccurrence("client.mass_cancel_repeats", tracked);
@@ -137,7 +143,10 @@ public final class SessionChecker implements SessionListener {
         checkers.getDeadlineChecker().recordExpiry(new RequestKey(accountId, request.requestId()), trueWallNanos);
     }
 
-    /** Returns the checker for other processes of this account that send {@code requests}, which share an id, to {@code site}. */
+    /**
+     * Returns the checker for other processes of this account that send {@code requests}, which share an id, to
+     * {@code site}.
+     */
     public CollisionChecker trackCollision(List<Request> requests, int site) {
         Request request = requests.getFirst();
         requests.forEach(copy -> checkers.getOrderRecordChecker().recordRequest(accountId, copy));
@@ -172,7 +181,9 @@ public final class SessionChecker implements SessionListener {
         };
     }
 
-    /** Checks that the first page of a shard's stable history is this account's oldest retained events, in merged order. */
+    /**
+     * Checks that the first page of a shard's stable history is this account's oldest retained events, in merged order.
+     */
     public void checkStableHistory(int shard, HistoryPage page) {
         recorder.recordOccurrence("client.history_reads", accountId, page.nextCursor());
         List<EventId> actual =

@@ -20,7 +20,10 @@ final class StoppedPostingChecker {
     private final Set<Integer> instrumentIds = new TreeSet<>();
     private final Set<StoppedPosting> stoppedPostings = new HashSet<>();
 
-    /** Sees each event of any origin at every replica that applies it. A site can stop a posting before it logs that, so the engine is asked. */
+    /**
+     * Sees each event of any origin at every replica that applies it. A site can stop a posting before it logs that, so
+     * the engine is asked.
+     */
     void recordApplication(ViewKey viewKey, Event event, ShardEngine engine) {
         if (event.getType() != EventType.SITE_RETIRED) {
             return;

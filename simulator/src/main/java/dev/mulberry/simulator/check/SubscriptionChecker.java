@@ -14,7 +14,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** Checks that a subscriber receives exactly the surviving events that it may see, and each shard's in history order. */
+/**
+ * Checks that a subscriber receives exactly the surviving events that it may see, and each shard's in history order.
+ */
 public final class SubscriptionChecker {
     private static final Comparator<CommittedEvent> HISTORY_ORDER = Comparator.<CommittedEvent>comparingLong(
                     committed -> committed.event().getTimestamp())

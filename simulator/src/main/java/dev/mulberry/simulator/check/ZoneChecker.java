@@ -12,7 +12,10 @@ import java.util.Optional;
 public final class ZoneChecker {
     private ZoneChecker() {}
 
-    /** The site must have three zones. While a node is out of service, its zone may be unavailable, and nothing is required. */
+    /**
+     * The site must have three zones. While a node is out of service, its zone may be unavailable, and nothing is
+     * required.
+     */
     public static Optional<String> findDependentGroup(
             List<SimulatedNode> siteNodes, Map<Integer, String> zonesByNodeId) {
         for (SimulatedNode node : siteNodes) {

@@ -24,7 +24,9 @@ final class DiskProvenance {
         return successor;
     }
 
-    /** Returns whether the log, which replay has ended before {@code replayedNextBatchNumber}, has every synced batch. */
+    /**
+     * Returns whether the log, which replay has ended before {@code replayedNextBatchNumber}, has every synced batch.
+     */
     boolean recordStart(long replayedNextBatchNumber, int[] groups) {
         boolean isComplete = replayedNextBatchNumber >= nextBatchNumber;
         if (!isComplete) {

@@ -82,8 +82,8 @@ public final class Network {
     }
 
     /**
-     * Loses each selected message with {@code probability} and, independently with the same probability, delivers a copy
-     * up to {@code maxDelay} late, even to a restarted node. Together these lose, duplicate and reorder.
+     * Loses each selected message with {@code probability} and, independently with the same probability, delivers a
+     * copy up to {@code maxDelay} late, even to a restarted node. Together these lose, duplicate and reorder.
      */
     public Fault disorderMessages(Predicate<Message> selector, double probability, Duration maxDelay) {
         RandomGenerator random = scheduler.getRandom();

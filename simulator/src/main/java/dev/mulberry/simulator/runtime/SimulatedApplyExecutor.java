@@ -6,7 +6,10 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** A shard loop's apply thread. It is preempted between steps, and on a busy node it is sometimes starved, so that the loop revokes jobs. */
+/**
+ * A shard loop's apply thread. It is preempted between steps, and on a busy node it is sometimes starved, so that the
+ * loop revokes jobs.
+ */
 final class SimulatedApplyExecutor implements ApplyExecutor {
     private static final long TIME_SLICE_LATENCY_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
     private static final long MAX_STARVATION_NANOS = TimeUnit.SECONDS.toNanos(2);

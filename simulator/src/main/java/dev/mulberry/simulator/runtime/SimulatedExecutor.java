@@ -8,7 +8,10 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A loop's background thread: tasks take simulated time, run in order except that reads overtake, and stall while the disk hangs. */
+/**
+ * A loop's background thread: tasks take simulated time, run in order except that reads overtake, and stall while the
+ * disk hangs.
+ */
 final class SimulatedExecutor implements BackgroundExecutor {
     private final Queue<Action> tasks = new ArrayDeque<>();
     private final Queue<Action> reads = new ArrayDeque<>();

@@ -33,7 +33,10 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** One machine: a disk, a clock and at most one node process. A fault that does not apply in the current state is ignored. */
+/**
+ * One machine: a disk, a clock and at most one node process. A fault that does not apply in the current state is
+ * ignored.
+ */
 public final class SimulatedNode {
     public static final Duration NORMAL_DISK_LATENCY = Duration.ofNanos(300_000);
 
@@ -257,8 +260,8 @@ public final class SimulatedNode {
     /**
      * Like {@link #replaceDisk}. The heal stops the node and puts its own disk back, unless another has been installed.
      *
-     * @param isForeign whether {@code interimDisk} belongs to another incarnation of the site, so that nothing which the
-     *     node does on it outdates its own disk
+     * @param isForeign whether {@code interimDisk} belongs to another incarnation of the site, so that nothing which
+     *     the node does on it outdates its own disk
      */
     public Fault swapDisk(MemoryFileSystem interimDisk, boolean isForeign) {
         MemoryFileSystem ownDisk = disk;
@@ -388,7 +391,9 @@ public final class SimulatedNode {
         shardsById.put(shard.getShardId(), shard);
     }
 
-    /** The in-memory disk injects plain IOExceptions. A subclass is a missing file or damage that the node must handle. */
+    /**
+     * The in-memory disk injects plain IOExceptions. A subclass is a missing file or damage that the node must handle.
+     */
     void stopOnDiskError(IOException error) {
         if (error.getClass() != IOException.class) {
             throw new Violation("node " + this + " did not handle " + error, error);

@@ -16,7 +16,10 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
-/** Separates control loops for longer than a control lease, and so longer than any other fault. The shards stay connected. */
+/**
+ * Separates control loops for longer than a control lease, and so longer than any other fault. The shards stay
+ * connected.
+ */
 record ControlOutage(Simulation simulation, RandomChoices choices) {
     private static final Duration DURATION = Duration.ofSeconds(14);
 

@@ -26,7 +26,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
-/** Gives the connected accounts firms, and has dealers and operators block and unblock them at any site while traders read books. */
+/**
+ * Gives the connected accounts firms, and has dealers and operators block and unblock them at any site while traders
+ * read books.
+ */
 final class CounterpartyWorkload {
     private static final String FIRST_DEALER_FIRM = "Bank";
     private static final long MAX_STEP_GAP_MILLIS = 700;

@@ -10,7 +10,10 @@ import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import java.time.Duration;
 
-/** Two accounts that cause the most matching work: all-or-none postings, and resting orders that no combination of them fills. */
+/**
+ * Two accounts that cause the most matching work: all-or-none postings, and resting orders that no combination of them
+ * fills.
+ */
 public final class DeepBookWorkload {
     /** More than one review step passes over. */
     public static final int ORDER_COUNT = 300;

@@ -122,7 +122,9 @@ final class DiskFaults {
         };
     }
 
-    /** The earlier process is a stale copy of the node for as long as it runs. Some peers may hear only one of the two. */
+    /**
+     * The earlier process is a stale copy of the node for as long as it runs. Some peers may hear only one of the two.
+     */
     private @Nullable Fault replaceHost() {
         SimulatedNode node = choices.chooseNode();
         if (!node.isRunning() || !reserveDataLoss(node)) {
@@ -164,8 +166,8 @@ final class DiskFaults {
     }
 
     /**
-     * Counts {@code nodes} as having lost data until the heal, so that no other disk of their site does. Returns null if
-     * one already has.
+     * Counts {@code nodes} as having lost data until the heal, so that no other disk of their site does. Returns null
+     * if one already has.
      */
     @Nullable
     Fault reserveSite(List<SimulatedNode> nodes) {
@@ -231,7 +233,9 @@ final class DiskFaults {
                 .toList();
     }
 
-    /** Damages one log on every node of a site, but each event on one node at most. Reads or the final restarts find it. */
+    /**
+     * Damages one log on every node of a site, but each event on one node at most. Reads or the final restarts find it.
+     */
     private @Nullable Fault scatterHistoryDamage() {
         SimulatedNode firstNode = choices.chooseNode();
         List<SimulatedNode> nodes = simulation.getCluster().getNodes(firstNode.getSite());

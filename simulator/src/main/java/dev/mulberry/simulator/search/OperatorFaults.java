@@ -111,7 +111,10 @@ record OperatorFaults(Simulation simulation, RandomChoices choices) {
                 change.undoArgument());
     }
 
-    /** Partitions one site, and gives and ends {@code change} there and at any site, with one id or two. The heal skips later steps. */
+    /**
+     * Partitions one site, and gives and ends {@code change} there and at any site, with one id or two. The heal skips
+     * later steps.
+     */
     private Fault giveChangeOnBothSides(Change change) {
         String partitionedSite = choices.chooseSiteName();
         String firstId = chooseId();
@@ -126,7 +129,10 @@ record OperatorFaults(Simulation simulation, RandomChoices choices) {
         };
     }
 
-    /** Gives {@code change} after a delay and ends it after another. The result ends it at once, or keeps it from being given. */
+    /**
+     * Gives {@code change} after a delay and ends it after another. The result ends it at once, or keeps it from being
+     * given.
+     */
     private Fault scheduleChange(String siteName, Change change, String id) {
         Scheduler scheduler = simulation.getCluster().getScheduler();
         CompletableFuture<Void> end = new CompletableFuture<>();

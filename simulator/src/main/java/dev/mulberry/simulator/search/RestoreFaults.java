@@ -53,8 +53,8 @@ final class RestoreFaults {
     }
 
     /**
-     * If a site has enough spare nodes, removes most voters of a group, and starts them on their earlier disks where they
-     * reach only each other. Then they return as empty nodes. No fault may be active.
+     * If a site has enough spare nodes, removes most voters of a group, and starts them on their earlier disks where
+     * they reach only each other. Then they return as empty nodes. No fault may be active.
      */
     void startFormerMembers() {
         int replicaCount = cluster.getSettings().replicaCount();

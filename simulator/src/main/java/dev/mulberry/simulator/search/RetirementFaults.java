@@ -17,7 +17,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Retire commands that must fail, and commands that contradict each other, while trading and other faults go on. */
 final class RetirementFaults {
-    /** A client resends a command for 30 s, a node repeats the last copy for 20 s, and that copy runs for up to 16 s. */
+    /**
+     * A client resends a command for 30 s, a node repeats the last copy for 20 s, and that copy runs for up to 16 s.
+     */
     private static final Duration COMMAND_LIFETIME = Duration.ofSeconds(66);
 
     private final Simulation simulation;

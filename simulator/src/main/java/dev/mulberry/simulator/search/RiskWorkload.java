@@ -17,7 +17,10 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Gives the trading firms daily limits that they reach and that the operator keeps changing, and one instrument risk rules. */
+/**
+ * Gives the trading firms daily limits that they reach and that the operator keeps changing, and one instrument risk
+ * rules.
+ */
 final class RiskWorkload {
     private static final int SEEDS_PER_RISK_CONTROLS = 3;
     private static final int MAX_LIMIT_IN_ORDERS = 8;

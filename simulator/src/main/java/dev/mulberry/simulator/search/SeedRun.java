@@ -134,7 +134,9 @@ public record SeedRun(
         return replicaCount + (random.nextInt(4) == 0 ? random.nextInt(3) : 0);
     }
 
-    /** Gives a dealer and a trader one or two more sessions each, whose moves and failovers can withdraw the account. */
+    /**
+     * Gives a dealer and a trader one or two more sessions each, whose moves and failovers can withdraw the account.
+     */
     private static void connectWithCancelOnDisconnect(Simulation simulation, RandomChoices choices) {
         for (SimulatedClient first : simulation.getClients().subList(0, 2)) {
             for (long number = choices.getRandom().nextInt(1, 3); number > 0; number--) {
@@ -146,7 +148,10 @@ public record SeedRun(
         }
     }
 
-    /** Gives a dealer and a trader a second session each, whose request ids are unrelated to those of the first, and sometimes that dealer nine more. */
+    /**
+     * Gives a dealer and a trader a second session each, whose request ids are unrelated to those of the first, and
+     * sometimes that dealer nine more.
+     */
     private static void connectSecondProcesses(Simulation simulation, RandomChoices choices) {
         for (SimulatedClient first : List.copyOf(simulation.getClients().subList(0, 2))) {
             simulation
@@ -275,7 +280,9 @@ public record SeedRun(
                 choices::chooseSiteName);
     }
 
-    /** The quantity is at most the smallest order of the final verification. A cluster under earlier rules refuses it. */
+    /**
+     * The quantity is at most the smallest order of the final verification. A cluster under earlier rules refuses it.
+     */
     private static MinFillChecker chooseMinFillQuantity(Simulation simulation, long seed) {
         Instrument instrument = simulation.getInstruments().getLast();
         boolean hasRule = seed % SEEDS_PER_MIN_FILL == 1

@@ -24,8 +24,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
- * The loss of one site while trading and other faults go on. It is partitioned, and may also lose its disks or return to old
- * copies of them. The operator retires it, its clients move, and it may be replaced. A second site may be lost
+ * The loss of one site while trading and other faults go on. It is partitioned, and may also lose its disks or return
+ * to old copies of them. The operator retires it, its clients move, and it may be replaced. A second site may be lost
  * during that join.
  */
 final class SiteLoss {
@@ -207,7 +207,9 @@ final class SiteLoss {
         backups.keySet().stream().filter(this::hasRetiredIdentity).forEach(this::emptyDisk);
     }
 
-    /** An empty disk adopts the retired identity if it hears only retired disks. The operator must then empty it again. */
+    /**
+     * An empty disk adopts the retired identity if it hears only retired disks. The operator must then empty it again.
+     */
     private boolean hasRetiredIdentity(SimulatedNode node) {
         MemoryFileSystem disk = node.getDisk();
         return disk.exists(IDENTITY_PATH)

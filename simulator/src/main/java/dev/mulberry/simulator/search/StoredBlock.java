@@ -6,7 +6,10 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The location of a history block on a disk, and its events: those after {@code previousIndex} through {@code lastIndex}. */
+/**
+ * The location of a history block on a disk, and its events: those after {@code previousIndex} through
+ * {@code lastIndex}.
+ */
 record StoredBlock(String path, int startOffset, int endOffset, long previousIndex, long lastIndex) {
     // The layout of docs/internals/formats.md.
     private static final int MAGIC = 0x324C424D;

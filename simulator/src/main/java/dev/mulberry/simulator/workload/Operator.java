@@ -71,7 +71,8 @@ public final class Operator {
     }
 
     /**
-     * Repeats a close or disable until it succeeds, or until the site refuses {@code id} because that change has ended there.
+     * Repeats a close or disable until it succeeds, or until the site refuses {@code id} because that change has ended
+     * there.
      *
      * @param id empty to let the site draw one for each attempt
      */

@@ -45,7 +45,10 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
-/** Reads trades and open requests as one account, follows the trades across sites and, as an operator, cancels some requests. */
+/**
+ * Reads trades and open requests as one account, follows the trades across sites and, as an operator, cancels some
+ * requests.
+ */
 public final class ReportWorkload {
     private static final Duration STABILITY_TIMEOUT = Duration.ofSeconds(1);
     private static final int MAX_INTERVAL_MILLIS = 600;
@@ -102,7 +105,10 @@ public final class ReportWorkload {
         followToken = EventToken.ofBeginning(cluster.getSettings().shardCount());
     }
 
-    /** An operator cancels only while {@code tradingCondition} holds, because the final verification needs its own postings. */
+    /**
+     * An operator cancels only while {@code tradingCondition} holds, because the final verification needs its own
+     * postings.
+     */
     public void start(BooleanSupplier tradingCondition) {
         isTrading = tradingCondition;
         scheduleRead();
@@ -246,7 +252,10 @@ public final class ReportWorkload {
         });
     }
 
-    /** Each round has a new session, as a restarted command does. A round that outlasts its session fails, and keeps what it has delivered. */
+    /**
+     * Each round has a new session, as a restarted command does. A round that outlasts its session fails, and keeps
+     * what it has delivered.
+     */
     private void followAtAnySite() {
         SessionDriver driver = new SessionDriver(
                 cluster, NodeId.parseSiteName(siteChooser.get()), reader.name(), SessionListener.NONE);

@@ -11,7 +11,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * A schedule whose close, pre-open and next open are seconds apart. Its time zone puts midnight a second after the close.
+ * A schedule whose close, pre-open and next open are seconds apart. Its time zone puts midnight a second after the
+ * close.
  *
  * @param closeTime a whole second
  * @param closedSeconds at least 1

@@ -94,7 +94,10 @@ public final class SimulatedClient {
         });
     }
 
-    /** Asks, up to two round trips after each amend, which sites lack it, and passes the answer to {@code repriceChecker}. */
+    /**
+     * Asks, up to two round trips after each amend, which sites lack it, and passes the answer to
+     * {@code repriceChecker}.
+     */
     public void queryPendingSitesOfAmends(RepriceChecker repriceChecker) {
         Scheduler scheduler = cluster.getScheduler();
         amendObserver = report -> scheduler.schedule(
@@ -116,7 +119,10 @@ public final class SimulatedClient {
         lastRequestId = requestId;
     }
 
-    /** Selects ids of the application's own counter, which the library cannot tell from a resend, or ids of {@code nextRequestId}. */
+    /**
+     * Selects ids of the application's own counter, which the library cannot tell from a resend, or ids of
+     * {@code nextRequestId}.
+     */
     void setUsesCounterIds(boolean usesCounterIds) {
         this.usesCounterIds = usesCounterIds;
     }
@@ -170,7 +176,10 @@ public final class SimulatedClient {
         getDriver().sendRequest(massCancel);
     }
 
-    /** Repeats another session's accepted {@code massCancel} if its id is lower, as the process that follows that one would. */
+    /**
+     * Repeats another session's accepted {@code massCancel} if its id is lower, as the process that follows that one
+     * would.
+     */
     void repeatMassCancel(MassCancel massCancel) {
         if (massCancel.requestId() < firstRequestId) {
             checker.trackRepeat(massCancel, site);
@@ -178,7 +187,10 @@ public final class SimulatedClient {
         }
     }
 
-    /** Has one new process of this account send each of {@code requests}, which share a generated id, at most {@code maxGap} apart. */
+    /**
+     * Has one new process of this account send each of {@code requests}, which share a generated id, at most
+     * {@code maxGap} apart.
+     */
     void sendFromCollidingProcesses(List<Request> requests, Duration maxGap) {
         CollisionChecker collisionChecker = checker.trackCollision(requests, site);
         Scheduler scheduler = cluster.getScheduler();
@@ -226,14 +238,20 @@ public final class SimulatedClient {
         }
     }
 
-    /** Sends again, in the same session, the recent requests that have ended as {@code OUTCOME_UNKNOWN} without a report. */
+    /**
+     * Sends again, in the same session, the recent requests that have ended as {@code OUTCOME_UNKNOWN} without a
+     * report.
+     */
     void resendUnknownRequests() {
         store.listResendableRequests(site).stream()
                 .filter(tracked -> tracked.getReports().isEmpty())
                 .forEach(this::repeat);
     }
 
-    /** Sends the recent requests again from a new session, which resumes from the present or from the middle of an answer. */
+    /**
+     * Sends the recent requests again from a new session, which resumes from the present or from the middle of an
+     * answer.
+     */
     void resendAfterRestart() {
         List<TrackedRequest<?>> originals = store.listResendableRequests(site);
         if (originals.isEmpty()) {

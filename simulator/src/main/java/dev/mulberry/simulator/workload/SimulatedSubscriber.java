@@ -66,7 +66,10 @@ public final class SimulatedSubscriber {
         requestBatch(EventSubscription.open(source, EventToken.parse(token.toString()), EventFilter.ALL));
     }
 
-    /** Checks the deliveries so far, and describes an event that has yet to arrive, unless retention overtook the subscriber. */
+    /**
+     * Checks the deliveries so far, and describes an event that has yet to arrive, unless retention overtook the
+     * subscriber.
+     */
     public Optional<String> findMissingEvent() {
         List<String> missingEvents = IntStream.range(0, cluster.getSettings().shardCount())
                 .mapToObj(checker::findMissingEvent)

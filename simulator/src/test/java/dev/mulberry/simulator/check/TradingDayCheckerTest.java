@@ -21,7 +21,10 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Shows the checkers of the trading day events that a real shard has not logged, and commands that they were not told of. */
+/**
+ * Shows the checkers of the trading day events that a real shard has not logged, and commands that they were not told
+ * of.
+ */
 class TradingDayCheckerTest {
     private final Simulation simulation = Simulation.start(ClusterSettings.DEFAULT.withNodeCounts(3));
     private final ShortNight night = ShortNight.startingIn(

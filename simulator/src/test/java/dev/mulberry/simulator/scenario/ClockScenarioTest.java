@@ -138,7 +138,9 @@ class ClockScenarioTest extends Scenario {
         posting = postOffer(dealer, 30_000);
     }
 
-    /** Trades at site a while one of its nodes has a bad clock, checks each fill's wall time, and corrects the clock. */
+    /**
+     * Trades at site a while one of its nodes has a bad clock, checks each fill's wall time, and corrects the clock.
+     */
     private void assertOnlyNodeStops(SimulatedNode node, int seconds) {
         Scheduler scheduler = simulation.getCluster().getScheduler();
         for (int orderCount = 0; orderCount < 50 * seconds; orderCount++) {

@@ -18,7 +18,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CommitRoundsScenarioTest extends Scenario {
     private static final Duration ORDER_INTERVAL = Duration.ofNanos(250_000);
 
-    /** 1% of accesses take up to 30 times this. With the default, one of them would be a second slow disk, for up to 9 ms. */
+    /**
+     * 1% of accesses take up to 30 times this. With the default, one of them would be a second slow disk, for up to 9
+     * ms.
+     */
     private static final Duration HEALTHY_DISK_LATENCY = Duration.ofNanos(100_000);
 
     private SimulatedClient trader;

@@ -26,7 +26,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The firm Fund has a limit of 900 and a trader at each site. A unit costs 1, and shard 1 of three is the firm's pool. */
+/**
+ * The firm Fund has a limit of 900 and a trader at each site. A unit costs 1, and shard 1 of three is the firm's pool.
+ */
 class DailyLimitScenarioTest extends Scenario {
     private static final long PRICE = SimulatedClient.DEFAULT_PRICE;
 

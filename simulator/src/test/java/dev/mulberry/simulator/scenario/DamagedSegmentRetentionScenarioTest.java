@@ -69,7 +69,10 @@ class DamagedSegmentRetentionScenarioTest extends Scenario {
         assertThat(getLog(follower).getGaps()).isEmpty();
     }
 
-    /** The second pass stands for the next snapshot. Together they outlast the retention period, as the final checks require. */
+    /**
+     * The second pass stands for the next snapshot. Together they outlast the retention period, as the final checks
+     * require.
+     */
     private void archiveOnFollower() {
         for (int pass = 0; pass < 2; pass++) {
             getLog(follower).archive(expiredIndex, Long.MAX_VALUE);

@@ -21,7 +21,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** No fill follows an order's quota wait or a posting's suspension timeout. The dealer is at site a, and the trader at site b. */
+/**
+ * No fill follows an order's quota wait or a posting's suspension timeout. The dealer is at site a, and the trader at
+ * site b.
+ */
 class DeadlineScenarioTest extends Scenario {
     enum Outage {
         RESTART,
@@ -39,7 +42,9 @@ class DeadlineScenarioTest extends Scenario {
         trader = connectTrader("b");
     }
 
-    /** The quota precedes the expiry where a leader imports before it may log: after a restart, or with a clock fault. */
+    /**
+     * The quota precedes the expiry where a leader imports before it may log: after a restart, or with a clock fault.
+     */
     @ParameterizedTest
     @CsvSource({"RESTART, OVERLOADED", "PAUSE, NO_LOCAL_QUOTA", "CLOCK_FAULT, OVERLOADED"})
     void queuedOrderExpiresDuringAnOutageAlthoughItsQuotaArrives(Outage outage, Reason expectedReason) {

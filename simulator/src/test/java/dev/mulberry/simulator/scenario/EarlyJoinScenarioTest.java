@@ -11,7 +11,10 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The answer to {@code site.join} tells an operator to empty the retired site's disks, so it must follow the closing of its logs. */
+/**
+ * The answer to {@code site.join} tells an operator to empty the retired site's disks, so it must follow the closing of
+ * its logs.
+ */
 class EarlyJoinScenarioTest extends Scenario {
     private Fault voteCut = () -> {};
 

@@ -37,7 +37,9 @@ class EscrowScenarioTest extends Scenario {
                 simulation.getLiveSiteNames().stream().map(this::connectTrader).toList();
     }
 
-    /** The offsets cover the request, the giver's commit, the shipping, the receiver's commit and the acknowledgement. */
+    /**
+     * The offsets cover the request, the giver's commit, the shipping, the receiver's commit and the acknowledgement.
+     */
     static IntStream listCrashOffsetsMillis() {
         return IntStream.iterate(0, millis -> millis <= 130, millis -> millis + 5);
     }

@@ -16,7 +16,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Nodes a1 to a3 are replaced by a4 to a6, and then start on old disks with a cluster file that lacks the new nodes. */
+/**
+ * Nodes a1 to a3 are replaced by a4 to a6, and then start on old disks with a cluster file that lacks the new nodes.
+ */
 class FormerMemberScenarioTest extends Scenario {
     private List<SimulatedNode> formerMembers;
     private Topology currentTopology;

@@ -12,7 +12,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** One node of site a cannot reach the shard's leader, and the third reaches both. Of three consecutive sessions, each node has one. */
+/**
+ * One node of site a cannot reach the shard's leader, and the third reaches both. Of three consecutive sessions, each
+ * node has one.
+ */
 class GatewayCutScenarioTest extends Scenario {
     @ParameterizedTest
     @CsvSource({"true,true", "true,false", "false,true"})

@@ -16,7 +16,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Snapshots cover several history segments, and retention is off. The final verification reads every replica's whole history. */
+/**
+ * Snapshots cover several history segments, and retention is off. The final verification reads every replica's whole
+ * history.
+ */
 class HistoryDamageScenarioTest extends Scenario {
     private SimulatedClient trader;
 

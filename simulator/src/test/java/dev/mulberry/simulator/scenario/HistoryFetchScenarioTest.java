@@ -23,7 +23,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The cost of a fetch of history or of a snapshot, on slow links and with sources that lack the events. Pages have 1 KiB. */
+/**
+ * The cost of a fetch of history or of a snapshot, on slow links and with sources that lack the events. Pages have 1
+ * KiB.
+ */
 class HistoryFetchScenarioTest extends Scenario {
     private static final ClusterSettings SETTINGS =
             ClusterSettings.DEFAULT.withNodeSettings(new NodeSettings(1, 1, 256 << 10, 1024));

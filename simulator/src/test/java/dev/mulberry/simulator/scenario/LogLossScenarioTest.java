@@ -60,7 +60,10 @@ class LogLossScenarioTest extends Scenario {
         }
     }
 
-    /** The first start quarantines the segments after the missing one, so the second replays segments that had been released. */
+    /**
+     * The first start quarantines the segments after the missing one, so the second replays segments that had been
+     * released.
+     */
     @Test
     void lossIsRememberedIfAllSnapshotsAreDamagedAndAnyLogFileIsMissing() throws IOException {
         SimulatedNode node = getNode("a2");

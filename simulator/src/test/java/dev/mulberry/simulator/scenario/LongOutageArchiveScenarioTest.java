@@ -12,7 +12,9 @@ import dev.mulberry.storage.history.OriginLog;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** A node returns after its peers have archived the events that follow its own, so it archives all its segments at once. */
+/**
+ * A node returns after its peers have archived the events that follow its own, so it archives all its segments at once.
+ */
 class LongOutageArchiveScenarioTest extends Scenario {
     @Test
     void damagedSegmentIsRepairedBeforeItIsArchived() {

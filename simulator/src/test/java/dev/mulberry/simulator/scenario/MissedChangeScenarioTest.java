@@ -156,7 +156,9 @@ class MissedChangeScenarioTest extends OperatorScenario {
         assertThat(listEvents("c", EventType.MASS_CANCEL_APPLIED)).hasSize(10);
     }
 
-    /** Returns the quantity that site a fills at the heal. Site c has yet to notice the cut, so it gives site a a share. */
+    /**
+     * Returns the quantity that site a fills at the heal. Site c has yet to notice the cut, so it gives site a a share.
+     */
     private long fillPostingFromJustBeforeChange(String command, String argument, int durationMillis) {
         SimulatedClient dealer = connectDealer("c");
         dropMessages(Links.around("c"));

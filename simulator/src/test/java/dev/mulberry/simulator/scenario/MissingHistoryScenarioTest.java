@@ -46,7 +46,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Reads, resends and further failures while a replacement site or a rebuilt replica lacks the history before its snapshot. */
+/**
+ * Reads, resends and further failures while a replacement site or a rebuilt replica lacks the history before its
+ * snapshot.
+ */
 class MissingHistoryScenarioTest extends Scenario {
     private static final ClusterSettings SETTINGS =
             ClusterSettings.DEFAULT.withNodeSettings(new NodeSettings(1, 1, 256 << 10, 1024));

@@ -18,7 +18,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Node a2 loses its path to a1, the leader of the first shard, but both still reach a3. Each node has one of the dealers. */
+/**
+ * Node a2 loses its path to a1, the leader of the first shard, but both still reach a3. Each node has one of the
+ * dealers.
+ */
 class PartialCutScenarioTest extends Scenario {
     @BeforeEach
     void startWithALeaderOnEachNode() {

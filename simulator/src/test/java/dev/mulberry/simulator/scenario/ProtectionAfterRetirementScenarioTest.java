@@ -13,7 +13,10 @@ import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** While a site is retired, a release from the reserve takes effect at once. 900 are offered at the best price, half of them at site b. */
+/**
+ * While a site is retired, a release from the reserve takes effect at once. 900 are offered at the best price, half of
+ * them at site b.
+ */
 class ProtectionAfterRetirementScenarioTest extends Scenario {
     private static final long WORSE_PRICE = DEFAULT_PRICE + DEFAULT_PRICE / 50;
 

@@ -13,7 +13,10 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
-/** The two recoveries whose work still grows with the age of the venue. See journal/bugs/nodes/recovery-grows-with-history.md. */
+/**
+ * The two recoveries whose work still grows with the age of the venue. See
+ * journal/bugs/nodes/recovery-grows-with-history.md.
+ */
 class RecoveryGrowthScenarioTest extends Scenario {
     private static final ClusterSettings SETTINGS =
             ClusterSettings.DEFAULT.withNodeSettings(new NodeSettings(1, 1, 256 << 10, 1024));
@@ -66,7 +69,10 @@ class RecoveryGrowthScenarioTest extends Scenario {
         }
     }
 
-    /** Trades until a checkpoint covers every change so far, and returns the size of the file that a start loads and replays. */
+    /**
+     * Trades until a checkpoint covers every change so far, and returns the size of the file that a start loads and
+     * replays.
+     */
     private int measureControlSnapshot(SimulatedClient trader) {
         SimulatedNode node = getNode("a1");
         long appliedIndex = node.getRaftGroup(Topology.CONTROL_GROUP).getAppliedIndex();

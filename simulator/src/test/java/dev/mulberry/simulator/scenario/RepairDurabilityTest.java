@@ -14,7 +14,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Once a repaired node reports ready, the operator may replace the next disk, so the repair must be durable by then. */
+/**
+ * Once a repaired node reports ready, the operator may replace the next disk, so the repair must be durable by then.
+ */
 class RepairDurabilityTest {
     private final Simulation simulation = Simulation.start(ClusterSettings.DEFAULT.withNodeCounts(3));
     private final SimulatedNode repaired = simulation.getNode("a3");

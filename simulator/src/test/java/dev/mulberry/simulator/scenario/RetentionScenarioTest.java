@@ -71,7 +71,10 @@ class RetentionScenarioTest extends Scenario {
                 .isGreaterThan(indexAtCut);
     }
 
-    /** The cursor of an idle session advances every 5 s, and a restarted node cannot tell that the session has missed nothing. */
+    /**
+     * The cursor of an idle session advances every 5 s, and a restarted node cannot tell that the session has missed
+     * nothing.
+     */
     @Test
     void subscriberReconnectsAfterRetentionHasClosedItsSession() {
         startClusterWithRetention();

@@ -39,8 +39,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 
 /**
- * The vocabulary of the scripted fault scenarios. Each runs whole nodes with one shard. The simulator checks the promises
- * at every step, and after the script it heals the cluster and demands convergence and new fills at every site.
+ * The vocabulary of the scripted fault scenarios. Each runs whole nodes with one shard. The simulator checks the
+ * promises at every step, and after the script it heals the cluster and demands convergence and new fills at every
+ * site.
  */
 abstract class Scenario {
     Simulation simulation;
@@ -54,7 +55,10 @@ abstract class Scenario {
         startCluster(new Simulation(ClusterSettings.DEFAULT, 1, null));
     }
 
-    /** Starts a cluster whose first events are of the previous rules, so that a replacement site imports its whole history. */
+    /**
+     * Starts a cluster whose first events are of the previous rules, so that a replacement site imports its whole
+     * history.
+     */
     final void startUpgradedCluster(ClusterSettings settings) {
         Simulation stoppedSimulation = new Simulation(settings, 1, null);
         Fault previousRules = RulesUpgrade.holdPreviousRules(stoppedSimulation);
@@ -73,7 +77,9 @@ abstract class Scenario {
         startCluster(new Simulation(ClusterSettings.SHORT_RETENTION, 1, null));
     }
 
-    /** Starts with equal shares that move only on request and are never parked, so that a script knows where quota is. */
+    /**
+     * Starts with equal shares that move only on request and are never parked, so that a script knows where quota is.
+     */
     final void startCluster(Simulation stoppedSimulation) {
         simulation = stoppedSimulation.startCluster();
         setPolicy("policy", "naive");

@@ -25,7 +25,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A replacement site starts from a survivor's snapshot, trades, and fetches the history afterwards. */
 class SiteFromSnapshotScenarioTest extends Scenario {
-    /** The first import window of each log, which opens before the survivors have answered, and the events of the join. */
+    /**
+     * The first import window of each log, which opens before the survivors have answered, and the events of the join.
+     */
     private static final int MAX_IMPORTED_EVENT_COUNT = 3 * 128 + 50;
 
     private TrackedRequest<Order> predecessorOrder;

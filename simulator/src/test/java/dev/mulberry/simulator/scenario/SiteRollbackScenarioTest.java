@@ -168,7 +168,10 @@ class SiteRollbackScenarioTest extends Scenario {
         assertThat(buyLocally(connectTrader("c"), 5)).isEqualTo(5);
     }
 
-    /** Only site a has the lost fill. If it is partitioned from site b too, the last view that b has from it predates that fill. */
+    /**
+     * Only site a has the lost fill. If it is partitioned from site b too, the last view that b has from it predates
+     * that fill.
+     */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void relayedAnswerLetsNoRolledBackSiteFill(boolean isRelayPartitioned) {

@@ -38,7 +38,9 @@ class StableHistoryScenarioTest extends Scenario {
         assertThat(readDigest("a", expected.throughTimestamp()).digest()).isEqualTo(expected.digest());
     }
 
-    /** Site b fills while the acknowledgements of a's fill are in flight, and no later event acknowledges all of those. */
+    /**
+     * Site b fills while the acknowledgements of a's fill are in flight, and no later event acknowledges all of those.
+     */
     @Test
     void lastFillOfAnIdleVenueBecomesStableAndStaysSoWithoutTheOtherSites() {
         SimulatedClient secondTrader = connectTrader("b");

@@ -48,8 +48,8 @@ public final class DurableFiles {
     }
 
     /**
-     * Creates {@code directory} if it is missing, gives it mode 0700, and returns it. The directory of another owner, such
-     * as a container's volume that is shared through its group, keeps its mode.
+     * Creates {@code directory} if it is missing, gives it mode 0700, and returns it. The directory of another owner,
+     * such as a container's volume that is shared through its group, keeps its mode.
      *
      * @throws AccessDeniedException if it has another owner and every user can write to it
      */

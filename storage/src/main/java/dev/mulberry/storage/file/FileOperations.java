@@ -8,7 +8,9 @@ import java.nio.file.StandardCopyOption;
 
 /** The system calls of a move whose result depends on the volume. Tests override them to inject errors. */
 class FileOperations {
-    /** Atomically replaces {@code target}, or throws {@link AtomicMoveNotSupportedException} if it is on another volume. */
+    /**
+     * Atomically replaces {@code target}, or throws {@link AtomicMoveNotSupportedException} if it is on another volume.
+     */
     void renameFile(Path source, Path target) throws IOException {
         Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
     }

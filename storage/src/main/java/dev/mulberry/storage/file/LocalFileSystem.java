@@ -129,8 +129,8 @@ public final class LocalFileSystem implements FileSystem {
     }
 
     /**
-     * Creates {@code target} with the complete and durable contents of {@code source}. A volume without hard links has no atomic
-     * check of the name, so there one of two simultaneous copies can replace the other.
+     * Creates {@code target} with the complete and durable contents of {@code source}. A volume without hard links has
+     * no atomic check of the name, so there one of two simultaneous copies can replace the other.
      *
      * @throws FileAlreadyExistsException if {@code target} exists
      */
@@ -167,8 +167,8 @@ public final class LocalFileSystem implements FileSystem {
     }
 
     /**
-     * A directory that exists may still be unsynced, if its creator is another thread or a process that was killed. One that was
-     * synced may have been removed by the operator.
+     * A directory that exists may still be unsynced, if its creator is another thread or a process that was killed. One
+     * that was synced may have been removed by the operator.
      */
     private void createDirectory(Path directory) throws IOException {
         if (!directory.equals(root) && !(durableDirectories.contains(directory) && Files.isDirectory(directory))) {

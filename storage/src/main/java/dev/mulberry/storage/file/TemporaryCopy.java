@@ -11,7 +11,9 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.concurrent.TimeUnit;
 
-/** A hidden file in which a copy stays until it is durable. Its name is unique among all hosts that share the directory. */
+/**
+ * A hidden file in which a copy stays until it is durable. Its name is unique among all hosts that share the directory.
+ */
 final class TemporaryCopy implements Closeable {
     private static final String PREFIX = ".mulberry-";
     private static final String SUFFIX = ".partial";
@@ -46,7 +48,10 @@ final class TemporaryCopy implements Closeable {
         Files.deleteIfExists(path);
     }
 
-    /** Deletes the copies of killed processes. A process that still runs has its source, and fails to rename a deleted copy. */
+    /**
+     * Deletes the copies of killed processes. A process that still runs has its source, and fails to rename a deleted
+     * copy.
+     */
     private void deleteCopiesBefore(long epochMillis) throws IOException {
         try (DirectoryStream<Path> copies = Files.newDirectoryStream(directory, PREFIX + "*" + SUFFIX)) {
             for (Path copy : copies) {

@@ -17,13 +17,15 @@ import org.slf4j.LoggerFactory;
 /**
  * Reads the expired segments of one log. Confined to the archive's tasks; no method throws.
  *
- * <p>The directories may also hold files of another cluster, or of a history that a restore has abandoned. A file is therefore
- * served only if its running hash leads, through later files, to the start of the retained log.
+ * <p>The directories may also hold files of another cluster, or of a history that a restore has abandoned. A file is
+ * therefore served only if its running hash leads, through later files, to the start of the retained log.
  */
 final class ArchiveReader {
     private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveReader.class);
 
-    /** Limits the search among archived files whose names lack the last index. Each of 48 nodes may contribute a copy. */
+    /**
+     * Limits the search among archived files whose names lack the last index. Each of 48 nodes may contribute a copy.
+     */
     private static final int MAX_OVERLAPPING_SEGMENT_COUNT = 48;
 
     private record SegmentFile(String path, ArchivedSegment name) {
@@ -38,7 +40,10 @@ final class ArchiveReader {
     private final BlockScanner scanner;
     private final Runnable progressListener;
 
-    /** Positions that are known to be in this log. Each read checks its file against them, because the operator replaces files. */
+    /**
+     * Positions that are known to be in this log. Each read checks its file against them, because the operator replaces
+     * files.
+     */
     private final Set<IndexAndHash> verifiedPositions = ConcurrentHashMap.newKeySet();
 
     private final Set<String> reportedPaths = new HashSet<>();
@@ -56,7 +61,10 @@ final class ArchiveReader {
         verifiedPositions.add(position);
     }
 
-    /** Advances {@code page} through part of a file that precedes {@code start}, or marks it expired if none has its next event. */
+    /**
+     * Advances {@code page} through part of a file that precedes {@code start}, or marks it expired if none has its
+     * next event.
+     */
     void fillPage(HistoryPage page, IndexAndHash start) {
         verifiedPositions.add(start);
         // Another replica's file may span this position, so files are checked there and not at their ends.
@@ -104,7 +112,9 @@ final class ArchiveReader {
         return false;
     }
 
-    /** Follows the chain of {@code files}, which are newest first, from {@code verifiedIndex} back to {@code minIndex}. */
+    /**
+     * Follows the chain of {@code files}, which are newest first, from {@code verifiedIndex} back to {@code minIndex}.
+     */
     private void verifyFilesAfter(long minIndex, List<SegmentFile> files, long verifiedIndex) {
         long reachedIndex = verifiedIndex;
         for (SegmentFile file : files) {
@@ -116,7 +126,9 @@ final class ArchiveReader {
         }
     }
 
-    /** Returns whether {@code end}, and so all of {@code file} before it, is verified or lies within a verified file. */
+    /**
+     * Returns whether {@code end}, and so all of {@code file} before it, is verified or lies within a verified file.
+     */
     private boolean verifyFile(SegmentFile file, IndexAndHash end, List<SegmentFile> files, long verifiedIndex) {
         boolean isVerified = verifiedPositions.contains(end)
                 || selectCandidates(files, end.index()).stream()

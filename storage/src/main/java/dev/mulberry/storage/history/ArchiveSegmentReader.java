@@ -9,7 +9,10 @@ import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a log after {@code start} through files of {@link ArchiveSegmentWriter}, and verifies every byte. It changes none. */
+/**
+ * Reads a log after {@code start} through files of {@link ArchiveSegmentWriter}, and verifies every byte. It changes
+ * none.
+ */
 public final class ArchiveSegmentReader implements Closeable {
     private final FileSystem fileSystem;
     private final Iterator<String> paths;

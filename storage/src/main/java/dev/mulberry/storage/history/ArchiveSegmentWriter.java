@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
 
-/** Writes consecutive events of one log as files that a node's archive can hold. Each is written once, whole. Blocks. */
+/**
+ * Writes consecutive events of one log as files that a node's archive can hold. Each is written once, whole. Blocks.
+ */
 public final class ArchiveSegmentWriter {
     private final FileSystem fileSystem;
     private final String directory;

@@ -12,8 +12,8 @@ import org.agrona.collections.MutableLong;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Converts between a block in memory and its stored form. Running hashes are incompressible and are recomputed instead of
- * stored, which also verifies the block end to end.
+ * Converts between a block in memory and its stored form. Running hashes are incompressible and are recomputed instead
+ * of stored, which also verifies the block end to end.
  */
 final class BlockCodec {
     private static final ThreadLocal<ExpandableArrayBuffer> BUFFERS =
@@ -22,8 +22,8 @@ final class BlockCodec {
     private BlockCodec() {}
 
     /**
-     * Returns the header, filter and body of a non-empty block that follows {@code previous}. The result starts at index
-     * 0 of its array, and is valid until this thread's next call.
+     * Returns the header, filter and body of a non-empty block that follows {@code previous}. The result starts at
+     * index 0 of its array, and is valid until this thread's next call.
      */
     static DirectBuffer encodeBlock(IndexAndHash previous, EventBatch block, HistorySettings settings) {
         int eventCount = block.getEventCount();

@@ -48,7 +48,10 @@ public final class EventBatch {
         eventCount++;
     }
 
-    /** Adds the rows of {@code source} from {@code firstRow} until this batch has {@code maxSizeBytes}, and returns the next row. */
+    /**
+     * Adds the rows of {@code source} from {@code firstRow} until this batch has {@code maxSizeBytes}, and returns the
+     * next row.
+     */
     int addRows(EventBatch source, int firstRow, int maxSizeBytes) {
         int sourceOffset = firstRow == 0 ? 0 : source.getEndOffset(firstRow - 1);
         int freeBytes = maxSizeBytes - getSizeBytes();
@@ -87,8 +90,8 @@ public final class EventBatch {
     }
 
     /**
-     * Points {@code events} at the bytes from {@code firstRow} through the first row that brings them to {@code maxBytes}, or
-     * {@code maxRow} at most. Its other fields are those of that last row.
+     * Points {@code events} at the bytes from {@code firstRow} through the first row that brings them to
+     * {@code maxBytes}, or {@code maxRow} at most. Its other fields are those of that last row.
      */
     void getEvents(int firstRow, int maxRow, int maxBytes, HistoryEvent events) {
         int offset = firstRow == 0 ? 0 : getEndOffset(firstRow - 1);

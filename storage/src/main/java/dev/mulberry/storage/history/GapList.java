@@ -20,7 +20,10 @@ final class GapList {
         return gaps.stream().anyMatch(gap -> gap.contains(index));
     }
 
-    /** Returns the position before the first gap between {@code start} and {@code limit}, or {@code limit} if there is none. */
+    /**
+     * Returns the position before the first gap between {@code start} and {@code limit}, or {@code limit} if there is
+     * none.
+     */
     IndexAndHash findIntactEnd(IndexAndHash start, IndexAndHash limit) {
         return gaps.stream()
                 .map(HistoryGap::previous)

@@ -16,8 +16,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * One empty file for each gap of a log, named by the gap's last index and its cause. A gap is filled from its start, so the
- * next start finds it by verifying only the segment before that index.
+ * One empty file for each gap of a log, named by the gap's last index and its cause. A gap is filled from its start, so
+ * the next start finds it by verifying only the segment before that index.
  */
 final class GapMarkers {
     private static final Pattern FILE_NAME = Pattern.compile("([0-9a-f]{16})\\.(damaged|deferred|inherited)");

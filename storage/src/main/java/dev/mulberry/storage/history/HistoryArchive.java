@@ -18,11 +18,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves the expired segments of one loop's logs to the {@code archive} directory, and reads them there. Confined to that loop;
- * no method blocks.
+ * Moves the expired segments of one loop's logs to the {@code archive} directory, and reads them there. Confined to
+ * that loop; no method blocks.
  *
- * <p>The nodes of a site may share one archive volume, so its failure must not stop them. Every access therefore runs on an
- * executor for which no other work waits, and no task throws.
+ * <p>The nodes of a site may share one archive volume, so its failure must not stop them. Every access therefore runs
+ * on an executor for which no other work waits, and no task throws.
  */
 public final class HistoryArchive {
     private static final Logger LOGGER = LoggerFactory.getLogger(HistoryArchive.class);
@@ -47,7 +47,10 @@ public final class HistoryArchive {
         return pendingReadCount > 0 || !movingLogNames.isEmpty();
     }
 
-    /** Returns a number that rises with each finished access. If it stands still while tasks are pending, the volume hangs. */
+    /**
+     * Returns a number that rises with each finished access. If it stands still while tasks are pending, the volume
+     * hangs.
+     */
     public long getProgressCount() {
         return progressCount.get();
     }

@@ -1,6 +1,9 @@
 package dev.mulberry.storage.history;
 
-/** Consecutive events that a log must hold, but has no intact file for: those after {@code previous} through {@code last}. */
+/**
+ * Consecutive events that a log must hold, but has no intact file for: those after {@code previous} through
+ * {@code last}.
+ */
 public record HistoryGap(IndexAndHash previous, IndexAndHash last, Cause cause) {
     /** Why the events are not stored. The names are part of the disk format. */
     public enum Cause {

@@ -14,7 +14,8 @@ import org.agrona.collections.IntHashSet;
  * @param maxBytes the page ends with the event that takes it to this size, counting 40 bytes besides each event's own
  * @param accounts contains either account key, or is empty for any. It must not change while the query is in use
  * @param instrument matches the instrument key, or is {@link HistoryEvent#NO_KEY} for any
- * @param requestId if positive, {@code condition} holds only for events that refer to a request of {@code accounts} with that id
+ * @param requestId if positive, {@code condition} holds only for events that refer to a request of {@code accounts}
+ *     with that id
  * @param condition tests the events that meet all the others, on the loop or in the background
  */
 public record HistoryQuery(
@@ -60,7 +61,10 @@ public record HistoryQuery(
                 fromIndex, toIndex, maxBytes, minTimestamp, accounts, instrument, requestId, newCondition);
     }
 
-    /** Lets the read pass over the events that do not refer to {@code newRequestId} of the query's only account, or of any if it has none. */
+    /**
+     * Lets the read pass over the events that do not refer to {@code newRequestId} of the query's only account, or of
+     * any if it has none.
+     */
     public HistoryQuery withRequestId(long newRequestId) {
         return new HistoryQuery(
                 fromIndex, toIndex, maxBytes, minTimestamp, accounts, instrument, newRequestId, condition);

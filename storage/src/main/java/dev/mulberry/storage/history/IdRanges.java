@@ -8,8 +8,8 @@ import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The lowest and the highest request id of each account in a range of events. An account has one pair for each magnitude of
- * its ids, so that a counter and a clock do not span the ids between them.
+ * The lowest and the highest request id of each account in a range of events. An account has one pair for each
+ * magnitude of its ids, so that a counter and a clock do not span the ids between them.
  */
 final class IdRanges {
     private static final int MAGIC = 0x5344494D;
@@ -29,7 +29,10 @@ final class IdRanges {
         return isIntact ? file.slice().order(ByteOrder.LITTLE_ENDIAN) : null;
     }
 
-    /** Returns false if no event that {@code rows} describe refers to the request. {@code account} is {@link HistoryEvent#NO_KEY} for any. */
+    /**
+     * Returns false if no event that {@code rows} describe refers to the request. {@code account} is
+     * {@link HistoryEvent#NO_KEY} for any.
+     */
     static boolean mayContain(ByteBuffer rows, int account, long requestId) {
         long key = computeKey(account, requestId);
         for (int offset = 0; offset < rows.capacity(); offset += ROW_BYTES) {

@@ -15,7 +15,10 @@ public record IndexAndHash(long index, long runningHash) {
 
     static final int SIZE_BYTES = 2 * Long.BYTES;
 
-    /** Returns {@code digest} after this log. A shard's digest starts at {@link RunningHash#INITIAL}, and takes each origin in turn. */
+    /**
+     * Returns {@code digest} after this log. A shard's digest starts at {@link RunningHash#INITIAL}, and takes each
+     * origin in turn.
+     */
     public long extendDigest(long digest) {
         ByteBuffer words = ByteBuffer.allocate(SIZE_BYTES).order(ByteOrder.LITTLE_ENDIAN);
         encode(words);

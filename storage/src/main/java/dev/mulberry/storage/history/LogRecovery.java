@@ -31,7 +31,10 @@ final class LogRecovery {
         verifier = new SegmentVerifier(directory, settings.packer());
     }
 
-    /** The log then ends at {@code expected}, unless that is {@link IndexAndHash#UNKNOWN} or the files are another log's. */
+    /**
+     * The log then ends at {@code expected}, unless that is {@link IndexAndHash#UNKNOWN} or the files are another
+     * log's.
+     */
     Result recoverLog(IndexAndHash expected) throws IOException {
         removeSegmentsOutside(expected);
         IndexAndHash start = directory.getStartPosition();
@@ -69,7 +72,10 @@ final class LogRecovery {
         }
     }
 
-    /** Verifies the segments before the last one, newest first: {@code budgetBytes} of them, and each that precedes a marked gap. */
+    /**
+     * Verifies the segments before the last one, newest first: {@code budgetBytes} of them, and each that precedes a
+     * marked gap.
+     */
     private void verifyOlderSegments(long budgetBytes) throws IOException {
         long verifiedBytes = 0;
         List<Segment> original = List.copyOf(segments);

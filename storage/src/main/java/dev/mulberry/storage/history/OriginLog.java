@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * block is sealed and lent to a background task that compresses and writes it. The loop reuses a block only after that
  * task has completed. A background read therefore finds on disk every block that has left the tail.
  *
- * <p>Events whose files are damaged, missing or not yet fetched form {@linkplain #getGaps gaps}. All other events stay readable, and appends continue.
+ * <p>Events whose files are damaged, missing or not yet fetched form {@linkplain #getGaps gaps}. All other events stay
+ * readable, and appends continue.
  */
 public final class OriginLog {
     private static final int MAX_UNWRITTEN_BLOCK_COUNT = 64;
@@ -98,21 +99,26 @@ public final class OriginLog {
     }
 
     /**
-     * Returns whether the log lacks its first events and no file says whether they have expired, as in the data of releases up
-     * to 0.5.0. They count as a gap until {@link #fillGap} or {@link #skipTo} decides.
+     * Returns whether the log lacks its first events and no file says whether they have expired, as in the data of
+     * releases up to 0.5.0. They count as a gap until {@link #fillGap} or {@link #skipTo} decides.
      */
     public boolean isStartUnknown() {
         return isStartUnknown;
     }
 
-    /** Returns whether all events before the oldest segment of a log with an unknown start are within both limits of {@link #archive}. */
+    /**
+     * Returns whether all events before the oldest segment of a log with an unknown start are within both limits of
+     * {@link #archive}.
+     */
     public boolean isUnknownPrefixWithin(long maxIndex, long maxTimestamp) {
         return initialSegment != null
                 && initialSegment.previous().index() <= maxIndex
                 && initialSegment.followsTimestampsUpTo(maxTimestamp);
     }
 
-    /** Continues the log after {@code position}, which is beyond its end, and leaves the events up to there as a gap. */
+    /**
+     * Continues the log after {@code position}, which is beyond its end, and leaves the events up to there as a gap.
+     */
     public void appendGap(IndexAndHash position, HistoryGap.Cause cause) {
         if (position.index() <= lastIndex) {
             throw new IllegalArgumentException(position + " is not after lastIndex " + lastIndex);
@@ -172,8 +178,8 @@ public final class OriginLog {
     }
 
     /**
-     * Like {@link #readRecent}, but extends the bytes of {@code events} over the next events of the same block, until they reach
-     * {@code maxBytes} or {@code maxIndex}. Its other fields are those of the last event.
+     * Like {@link #readRecent}, but extends the bytes of {@code events} over the next events of the same block, until
+     * they reach {@code maxBytes} or {@code maxIndex}. Its other fields are those of the last event.
      */
     public boolean readRecentRange(long index, long maxIndex, int maxBytes, HistoryEvent events) {
         for (int i = tail.size() - 1; i >= 0 && index <= lastIndex; i--) {
@@ -216,8 +222,8 @@ public final class OriginLog {
     }
 
     /**
-     * Adds a few blocks to the index that {@link HistoryQuery#withRequestId} uses, and tells {@code callback} whether any were missing.
-     * It leaves the last {@code lagEventCount} events for later.
+     * Adds a few blocks to the index that {@link HistoryQuery#withRequestId} uses, and tells {@code callback} whether
+     * any were missing. It leaves the last {@code lagEventCount} events for later.
      */
     public void indexRequests(RequestKeyReader keyReader, long lagEventCount, Consumer<Boolean> callback) {
         executor.submit(
@@ -237,7 +243,9 @@ public final class OriginLog {
         archive.submitRead(() -> archiveReader.fillPage(page, start), () -> callback.accept(page));
     }
 
-    /** Reads the running hash at {@code index}, which is empty if that event is expired, unavailable or not yet here. */
+    /**
+     * Reads the running hash at {@code index}, which is empty if that event is expired, unavailable or not yet here.
+     */
     public void readRunningHash(long index, Consumer<OptionalLong> callback) {
         IndexAndHash start = index == 0 ? IndexAndHash.START : startPosition;
         if (index <= start.index()) {
@@ -260,8 +268,8 @@ public final class OriginLog {
     }
 
     /**
-     * Turns damage up to {@code maxIndex} into gaps, one segment per task, and then runs {@code callback}. Does nothing while an
-     * earlier call is unfinished.
+     * Turns damage up to {@code maxIndex} into gaps, one segment per task, and then runs {@code callback}. Does nothing
+     * while an earlier call is unfinished.
      */
     public void verifyThrough(long maxIndex, Runnable callback) {
         if (isVerifying) {
@@ -283,8 +291,9 @@ public final class OriginLog {
     }
 
     /**
-     * Archives the events through {@code position}, when peers no longer retain those that this log lacks. The position is in a
-     * gap or after the last event. Nothing repairs the archive, so the caller {@linkplain #verifyThrough verifies} the events first.
+     * Archives the events through {@code position}, when peers no longer retain those that this log lacks. The position
+     * is in a gap or after the last event. Nothing repairs the archive, so the caller {@linkplain #verifyThrough
+     * verifies} the events first.
      */
     public void skipTo(IndexAndHash position) {
         archiveReader.addVerifiedPosition(new IndexAndHash(lastIndex, runningHash));

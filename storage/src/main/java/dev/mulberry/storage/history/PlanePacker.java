@@ -4,8 +4,8 @@ import java.util.function.Consumer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * The body of block format 1, which suits events of any encoding but needs compression. It holds the fixed fields as byte
- * planes (byte 0 of every event's timestamp delta, then byte 1, and so on), followed by the events' bytes.
+ * The body of block format 1, which suits events of any encoding but needs compression. It holds the fixed fields as
+ * byte planes (byte 0 of every event's timestamp delta, then byte 1, and so on), followed by the events' bytes.
  */
 final class PlanePacker implements EventPacker {
     static final PlanePacker INSTANCE = new PlanePacker();

@@ -19,11 +19,12 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets the search for one request pass over the parts of a log that cannot refer to it. Each file has the {@link IdRanges} of an aligned
- * range of events, and 16 adjacent ranges make one of the next level, so a search reads a number of files that grows with the logarithm
- * of the log's length. See journal/decisions/request-index.md.
+ * Lets the search for one request pass over the parts of a log that cannot refer to it. Each file has the
+ * {@link IdRanges} of an aligned range of events, and 16 adjacent ranges make one of the next level, so a search reads
+ * a number of files that grows with the logarithm of the log's length. See journal/decisions/request-index.md.
  *
- * <p>The files can be recomputed, so they are not synced, and a search scans the events of a missing or damaged one. All methods block.
+ * <p>The files can be recomputed, so they are not synced, and a search scans the events of a missing or damaged one.
+ * All methods block.
  */
 final class RequestIndex {
     /** The events after {@code previousIndex} through {@code lastIndex}. */
@@ -66,7 +67,10 @@ final class RequestIndex {
         }
     }
 
-    /** Returns the first index from {@code fromIndex} whose event may refer to the request. {@code account} is {@link HistoryEvent#NO_KEY} for any. */
+    /**
+     * Returns the first index from {@code fromIndex} whose event may refer to the request. {@code account} is
+     * {@link HistoryEvent#NO_KEY} for any.
+     */
     long findFirstCandidate(long fromIndex, int leafEventCount, int account, long requestId) throws IOException {
         long index = fromIndex;
         for (int level = LEVEL_COUNT - 1; level >= 0; level--) {
@@ -84,7 +88,10 @@ final class RequestIndex {
         return index;
     }
 
-    /** Returns the newest range of the lowest level that lies between the limits, has no file, and passes {@code filter}. */
+    /**
+     * Returns the newest range of the lowest level that lies between the limits, has no file, and passes
+     * {@code filter}.
+     */
     Optional<Range> findMissingLeaf(long startIndex, long lastIndex, int leafEventCount, Predicate<Range> filter) {
         return LongStream.iterate(
                         lastIndex - lastIndex % leafEventCount, end -> end > startIndex, end -> end - leafEventCount)
@@ -93,7 +100,10 @@ final class RequestIndex {
                 .findFirst();
     }
 
-    /** Stores a range of the lowest level, and each higher one that it completes. Events up to {@code startIndex} have expired. */
+    /**
+     * Stores a range of the lowest level, and each higher one that it completes. Events up to {@code startIndex} have
+     * expired.
+     */
     void addRange(Range range, IdRanges ids, long startIndex) throws IOException {
         try (StorageFile file = fileSystem.open(formatPath(range), OpenMode.PACED)) {
             byte[] bytes = ids.encodeFile();

@@ -1,6 +1,9 @@
 package dev.mulberry.storage.history;
 
-/** Finds the requests that an event refers to, for the index of request ids. An instance is used by one thread at a time. */
+/**
+ * Finds the requests that an event refers to, for the index of request ids. An instance is used by one thread at a
+ * time.
+ */
 public interface RequestKeyReader {
     /** Takes one request of an account. */
     @FunctionalInterface

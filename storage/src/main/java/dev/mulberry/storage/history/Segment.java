@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * event index and by time. A segment ends where the next one starts, whatever else its file contains.
  *
  * @param previous the log's position before the segment's first event
- * @param timestampBound no event of an earlier segment has a greater timestamp. Releases up to 0.5.0 wrote {@link Long#MIN_VALUE}
- *     if there was no earlier segment, which a repair may have changed since
+ * @param timestampBound no event of an earlier segment has a greater timestamp. Releases up to 0.5.0 wrote
+ *     {@link Long#MIN_VALUE} if there was no earlier segment, which a repair may have changed since
  */
 record Segment(IndexAndHash previous, long timestampBound) {
     /** Has one capturing group for each number. */

@@ -40,8 +40,9 @@ final class SegmentVerifier {
     }
 
     /**
-     * Returns the gaps of {@code segment}, which should reach {@code end}. The blocks after each gap are copied to a new
-     * segment, so that every gap lies between two segments. The damaged bytes stay behind the end of the earlier one.
+     * Returns the gaps of {@code segment}, which should reach {@code end}. The blocks after each gap are copied to a
+     * new segment, so that every gap lies between two segments. The damaged bytes stay behind the end of the earlier
+     * one.
      */
     List<HistoryGap> isolateDamage(Segment segment, IndexAndHash end) throws IOException {
 
@@ -83,7 +84,10 @@ final class SegmentVerifier {
         return partialBlock;
     }
 
-    /** Returns a new segment that starts at the first intact block after {@code prefix}, or null if none starts by {@code lastIndex}. */
+    /**
+     * Returns a new segment that starts at the first intact block after {@code prefix}, or null if none starts by
+     * {@code lastIndex}.
+     */
     private @Nullable Segment copyIntactSuffix(Segment segment, Prefix prefix, long lastIndex) throws IOException {
         try (StorageFile file = directory.openSegment(segment)) {
             // A block with an unreadable sector fails its checksum.

@@ -26,8 +26,8 @@ public final class ShardHistory {
      * Opens one log for each of {@code snapshotPositions} and discards the events after it. Blocks, so it runs at
      * start-up or in a task of {@code executor}.
      *
-     * <p>The caller fetches each log's {@linkplain OriginLog#getGaps gaps} from a peer. A log whose position is {@link
-     * IndexAndHash#UNKNOWN} ends at its last intact event, and one whose files contradict its position is empty.
+     * <p>The caller fetches each log's {@linkplain OriginLog#getGaps gaps} from a peer. A log whose position is
+     * {@link IndexAndHash#UNKNOWN} ends at its last intact event, and one whose files contradict its position is empty.
      *
      * @param damageListener runs on the loop when a later read finds a new gap
      */
@@ -93,7 +93,10 @@ public final class ShardHistory {
         return false;
     }
 
-    /** Like {@link #hasGaps}, but without the gaps that the whole site has {@linkplain HistoryGap.Cause#INHERITED inherited}. */
+    /**
+     * Like {@link #hasGaps}, but without the gaps that the whole site has {@linkplain HistoryGap.Cause#INHERITED
+     * inherited}.
+     */
     public boolean hasOwnGaps() {
         return Arrays.stream(logs).anyMatch(OriginLog::hasOwnGaps);
     }

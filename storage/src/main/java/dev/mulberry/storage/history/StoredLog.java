@@ -11,12 +11,16 @@ import org.agrona.DirectBuffer;
 import org.agrona.collections.MutableInteger;
 import org.jspecify.annotations.Nullable;
 
-/** The sealed blocks of one origin log on disk. All methods block; after construction only background tasks call them. */
+/**
+ * The sealed blocks of one origin log on disk. All methods block; after construction only background tasks call them.
+ */
 final class StoredLog {
     /** The segment that holds the fetched part of a gap, and where it ends. */
     private record RepairSegment(Segment segment, IndexAndHash end, long fileBytes) {}
 
-    /** The log's new start, the gaps that verification found, and whether all segments that can expire now have done so. */
+    /**
+     * The log's new start, the gaps that verification found, and whether all segments that can expire now have done so.
+     */
     record Expiry(IndexAndHash start, List<HistoryGap> newGaps, boolean isFinished) {}
 
     /** The last index that a verification has covered, and the gaps that it found. */
@@ -114,7 +118,10 @@ final class StoredLog {
         syncRepair();
     }
 
-    /** Also records where the log starts, because after a snapshot the command log no longer reproduces its first events. */
+    /**
+     * Also records where the log starts, because after a snapshot the command log no longer reproduces its first
+     * events.
+     */
     void syncForSnapshot() throws IOException {
         syncBlocks();
         if (lastPosition.index() > 0 && !gaps.containsIndex(1)) {
@@ -137,7 +144,10 @@ final class StoredLog {
         recordGaps();
     }
 
-    /** Stores {@code block}, which holds the first events of the gap after {@code previous}. It is durable if it ends the gap. */
+    /**
+     * Stores {@code block}, which holds the first events of the gap after {@code previous}. It is durable if it ends
+     * the gap.
+     */
     void fillGap(IndexAndHash previous, EventBatch block) throws IOException {
         directory.recordStartPosition(getStartPosition());
         DirectBuffer stored = BlockCodec.encodeBlock(previous, block, settings);
@@ -159,7 +169,9 @@ final class StoredLog {
         }
     }
 
-    /** Expires the events through {@code position}, which is the start of a segment, in a gap, or after the last event. */
+    /**
+     * Expires the events through {@code position}, which is the start of a segment, in a gap, or after the last event.
+     */
     void expireThrough(IndexAndHash position) throws IOException {
         if (position.index() <= getStartPosition().index()) {
             return;
@@ -179,8 +191,9 @@ final class StoredLog {
     }
 
     /**
-     * Expires the oldest segments whose events are all within both limits. Each is verified first, because nothing repairs the
-     * archive. It stops at a gap, or after {@link HistorySettings#verifiedBytes} so that other tasks can run.
+     * Expires the oldest segments whose events are all within both limits. Each is verified first, because nothing
+     * repairs the archive. It stops at a gap, or after {@link HistorySettings#verifiedBytes} so that other tasks can
+     * run.
      */
     Expiry expireSegments(long maxIndex, long maxTimestamp) throws IOException {
         IndexAndHash position = getStartPosition();

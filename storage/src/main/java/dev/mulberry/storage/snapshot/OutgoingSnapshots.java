@@ -9,8 +9,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The snapshot files of one group that peers are reading. A transfer keeps its file open, so that it can finish after
- * a checkpoint has replaced that file. All methods block, and must run on one thread at a time.
+ * The snapshot files of one group that peers are reading. A transfer keeps its file open, so that it can finish after a
+ * checkpoint has replaced that file. All methods block, and must run on one thread at a time.
  */
 public final class OutgoingSnapshots {
     /** A replaced file stays open only while the disk has space for this many more of its size. */

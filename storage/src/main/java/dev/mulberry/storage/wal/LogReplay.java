@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
  * either a torn write or damage, and nothing on this disk can tell which. Consensus therefore treats every restart as a
  * possible loss of the log's end. Damage is recorded in the {@link PoolManifest} before any file is removed.
  *
- * <p>A sector that the disk cannot read counts as zeros, and as damage wherever it may hide a batch. A later
- * start may read it, so a segment ends where its successor starts, even if further batches are intact.
+ * <p>A sector that the disk cannot read counts as zeros, and as damage wherever it may hide a batch. A later start may
+ * read it, so a segment ends where its successor starts, even if further batches are intact.
  *
  * <p>A file belongs to the log only if both its name and its contents say so. Any other file is left as it is.
  */

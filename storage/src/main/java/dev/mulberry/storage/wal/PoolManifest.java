@@ -7,8 +7,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /**
- * What the segment files cannot say about themselves. The pool only grows while the log is open, so fewer files or bytes at
- * the next start prove a loss, even of the newest segment.
+ * What the segment files cannot say about themselves. The pool only grows while the log is open, so fewer files or
+ * bytes at the next start prove a loss, even of the newest segment.
  *
  * @param isDamaged whether a start found damage that the log's user has not yet recorded
  */

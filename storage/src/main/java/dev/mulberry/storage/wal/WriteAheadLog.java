@@ -100,14 +100,17 @@ public final class WriteAheadLog implements Closeable {
         return SegmentFiles.listPaths(fileSystem);
     }
 
-    /** Throws if a file of the open log has been deleted. Writes to it would still succeed, but survive no restart. Blocks. */
+    /**
+     * Throws if a file of the open log has been deleted. Writes to it would still succeed, but survive no restart.
+     * Blocks.
+     */
     public void verifyFilesExist() throws IOException {
         files.verifyFilesExist();
     }
 
     /**
-     * Returns whether a replay since the last {@link #recordLoss} found proof that durable records were lost. A lost end can
-     * leave no proof.
+     * Returns whether a replay since the last {@link #recordLoss} found proof that durable records were lost. A lost
+     * end can leave no proof.
      */
     public boolean wasDamaged() {
         return wasDamaged;
@@ -133,8 +136,8 @@ public final class WriteAheadLog implements Closeable {
     }
 
     /**
-     * Commits {@code lossRecord} for each of {@code groups}. Later starts replay those records, and no longer report the
-     * damage. Blocks, and is called before any other record is appended.
+     * Commits {@code lossRecord} for each of {@code groups}. Later starts replay those records, and no longer report
+     * the damage. Blocks, and is called before any other record is appended.
      */
     public void recordLoss(List<Integer> groups, DirectBuffer lossRecord) throws IOException {
         if (!groups.isEmpty()) {
@@ -188,7 +191,9 @@ public final class WriteAheadLog implements Closeable {
         return writtenBytes.get();
     }
 
-    /** Returns whether {@code group} pins three quarters of the log, so that its checkpoint can be deferred no longer. */
+    /**
+     * Returns whether {@code group} pins three quarters of the log, so that its checkpoint can be deferred no longer.
+     */
     public boolean isCheckpointOverdue(int group) {
         return getPinnedSegmentCount(group) >= segmentCount * 3 / 4;
     }
@@ -232,14 +237,16 @@ public final class WriteAheadLog implements Closeable {
         return true;
     }
 
-    /** Returns whether the collected batch starts a segment. Its file may be new, so it cannot be exported. Writer only. */
+    /**
+     * Returns whether the collected batch starts a segment. Its file may be new, so it cannot be exported. Writer only.
+     */
     public boolean isBatchFirstInSegment() {
         return fileOffset == 0 || fileOffset + batch.getPaddedBytes() > segmentBytes;
     }
 
     /**
-     * Copies the collected batch to the start of {@code destination}, without I/O. The caller writes it durably to {@link
-     * #getSegmentPath}, and then calls {@link #completeExportedBatch}. Writer only.
+     * Copies the collected batch to the start of {@code destination}, without I/O. The caller writes it durably to
+     * {@link #getSegmentPath}, and then calls {@link #completeExportedBatch}. Writer only.
      *
      * @return the batch's position in the file
      */

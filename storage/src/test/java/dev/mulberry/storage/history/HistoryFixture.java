@@ -58,7 +58,10 @@ final class HistoryFixture {
         log = history.getLog(0);
     }
 
-    /** Replaces the history on {@code disk} by one that starts after {@code index}, and so can verify an archive that ends there. */
+    /**
+     * Replaces the history on {@code disk} by one that starts after {@code index}, and so can verify an archive that
+     * ends there.
+     */
     static HistoryFixture restartAfter(FileSystem disk, long index) throws IOException {
         ShardHistory.delete(disk, 0, 1);
         HistoryFixture run = new HistoryFixture(disk, 0);

@@ -14,8 +14,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides one fill's latency into stages, and each stage among the delays of the threads that could hold the order then. Where
- * two of those threads were delayed at once, the later one on the path gets the time: the order could not have passed it.
+ * Divides one fill's latency into stages, and each stage among the delays of the threads that could hold the order
+ * then. Where two of those threads were delayed at once, the later one on the path gets the time: the order could not
+ * have passed it.
  */
 final class FillAttribution {
     static final String UNATTRIBUTED = "unattributed";
@@ -60,7 +61,10 @@ final class FillAttribution {
         return nanosByStage;
     }
 
-    /** A cause is {@code ROLE:STATE}, or {@code stage:STAGE} for time without a recorded delay, or {@link #UNATTRIBUTED}. */
+    /**
+     * A cause is {@code ROLE:STATE}, or {@code stage:STAGE} for time without a recorded delay, or
+     * {@link #UNATTRIBUTED}.
+     */
     Map<String, Long> getNanosByCause() {
         return nanosByCause;
     }
@@ -158,7 +162,9 @@ final class FillAttribution {
             }
         }
 
-        /** A loop may stamp a message with the start of its iteration, so the times of two threads can be out of order. */
+        /**
+         * A loop may stamp a message with the start of its iteration, so the times of two threads can be out of order.
+         */
         private long clampTime(long timeNanos) {
             return Math.clamp(timeNanos, cursorNanos, fill.receivedNanos());
         }

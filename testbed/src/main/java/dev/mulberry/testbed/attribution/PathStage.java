@@ -16,7 +16,9 @@ enum PathStage {
     TO_CLIENT,
     /** The three stages from gateway to gateway, if the entry was too fast to be recorded. */
     GATEWAY_AND_FEED,
-    /** Several stages, if the fill was too fast within the cluster for the gateway to record it, or the record is lost. */
+    /**
+     * Several stages, if the fill was too fast within the cluster for the gateway to record it, or the record is lost.
+     */
     UNDIVIDED;
 
     String getKey() {

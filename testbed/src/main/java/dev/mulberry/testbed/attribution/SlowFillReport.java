@@ -24,7 +24,10 @@ import java.util.stream.IntStream;
 public final class SlowFillReport {
     public static final long TARGET_NANOS = 5_000_000;
 
-    /** The work grows with the sum of the latencies. Beyond this sum, which takes an overloaded run, the fills are sampled. */
+    /**
+     * The work grows with the sum of the latencies. Beyond this sum, which takes an overloaded run, the fills are
+     * sampled.
+     */
     private static final double MAX_ATTRIBUTED_NANOS = 5_000e9;
 
     private static final int MAX_ROW_COUNT = 100_000;

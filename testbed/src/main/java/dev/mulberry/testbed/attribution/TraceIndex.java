@@ -86,7 +86,10 @@ final class TraceIndex {
         return fills.get(new FillKey(getShardKey(fill), fill.eventIndex()));
     }
 
-    /** Of the entries that were applied together with the fill's, returns the first one proposed after {@code arrivalNanos}. */
+    /**
+     * Of the entries that were applied together with the fill's, returns the first one proposed after
+     * {@code arrivalNanos}.
+     */
     @Nullable
     TraceEvent findEntryEvent(SlowFill fill, long arrivalNanos) {
         Map.Entry<Long, List<TraceEvent>> candidates = getEntries(fill).ceilingEntry(fill.eventIndex());

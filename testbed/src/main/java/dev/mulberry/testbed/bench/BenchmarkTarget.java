@@ -11,8 +11,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cluster that a run loads. The defaults describe one that someone else operates: the benchmark cannot inject faults
- * into it or see its processes, and must assume that a site which stops answering was destroyed on purpose.
+ * The cluster that a run loads. The defaults describe one that someone else operates: the benchmark cannot inject
+ * faults into it or see its processes, and must assume that a site which stops answering was destroyed on purpose.
  */
 @FunctionalInterface
 interface BenchmarkTarget {
@@ -22,7 +22,9 @@ interface BenchmarkTarget {
         return FaultSchedule.EMPTY;
     }
 
-    /** Applies each fault at its time. Once that is done and {@code endMillis} has passed, ends partitions and pauses. */
+    /**
+     * Applies each fault at its time. Once that is done and {@code endMillis} has passed, ends partitions and pauses.
+     */
     default List<AppliedFault> applyFaults(RunClock clock, long endMillis) throws InterruptedException {
         return List.of();
     }

@@ -22,7 +22,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 
-/** Runs everything that accompanies the load, each on its own thread: faults, probes, meters and the progress display. */
+/**
+ * Runs everything that accompanies the load, each on its own thread: faults, probes, meters and the progress display.
+ */
 final class LoadObserver {
     private final BenchmarkTarget target;
     private final NodeHistograms initialHistograms;

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param openInstant the wall time of the open, which several generators must share; null to open when ready
  * @param threadCount the number of client event loops, or 0 to derive it from the request rate
  * @param directToLeaders whether each account has a session on every node that leads shards
- * @param mayGenerateIds whether to send the ids of {@code Session.nextRequestId} if the cluster is new and the schedule allows it
+ * @param mayGenerateIds whether to send the ids of {@code Session.nextRequestId} if the cluster is new and the schedule
+ *     allows it
  * @param cancelEarlierPostings whether to start from empty books on a cluster that has been used before
  * @param venueControls whether every request passes through all controls of the venue
  * @param policySettings the quota policy settings to change before the set-up

@@ -21,7 +21,9 @@ final class TraceCollector {
     private final List<NodeConfiguration> nodes;
     private final Map<String, SortedSet<String>> gatewaysByConnection = new HashMap<>();
 
-    /** Call before the load. The nodes of another host have another monotonic clock, so only a local cluster's are read. */
+    /**
+     * Call before the load. The nodes of another host have another monotonic clock, so only a local cluster's are read.
+     */
     TraceCollector(BenchmarkTarget target, LoadGenerator generator) {
         this.generator = generator;
         nodes = target instanceof LocalTarget ? target.getConfiguration().nodes() : List.of();

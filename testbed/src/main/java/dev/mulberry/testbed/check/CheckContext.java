@@ -25,7 +25,10 @@ record CheckContext(
                 new Violations());
     }
 
-    /** Returns whether a generator found no site to read the history from. Every site that is read has given its digests. */
+    /**
+     * Returns whether a generator found no site to read the history from. Every site that is read has given its
+     * digests.
+     */
     boolean isHistoryUnreadable() {
         return record.generators().stream()
                 .anyMatch(generator -> generator.verification().digests().isEmpty());

@@ -10,7 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** Divides this machine's CPUs: one for each loop, some for a load generator, and the rest for the other threads of all nodes. */
+/**
+ * Divides this machine's CPUs: one for each loop, some for a load generator, and the rest for the other threads of all
+ * nodes.
+ */
 public final class CpuLayout {
     private static final int MAX_NODES_PER_SHARED_CPU = 3;
 
@@ -24,7 +27,10 @@ public final class CpuLayout {
         return cpus.removeAll(cluster.nodes().getFirst().cpus().backgroundCpus()) ? cpus : List.of();
     }
 
-    /** Returns the CPUs of the generator's other threads. On the interrupt CPU, one would delay every commit by a time slice. */
+    /**
+     * Returns the CPUs of the generator's other threads. On the interrupt CPU, one would delay every commit by a time
+     * slice.
+     */
     public static List<Integer> getBackgroundCpus(ClusterConfiguration cluster) {
         List<Integer> generatorCpus = getGeneratorCpus(cluster);
         List<Integer> cpus = new ArrayList<>(getUsableCpus());

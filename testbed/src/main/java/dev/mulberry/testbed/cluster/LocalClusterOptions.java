@@ -19,7 +19,8 @@ import java.util.stream.IntStream;
  * @param generatorCpuCount if positive, the CPUs to reserve for a load generator; each loop then gets a CPU of its own
  *     if there are enough. Only for an otherwise idle machine
  * @param nodeSettings keys of the cluster file's {@code [defaults]} table, with values in TOML syntax
- * @param initialClassPath the class path of each node's first start. A restart uses this JVM's, and can thus be an upgrade
+ * @param initialClassPath the class path of each node's first start. A restart uses this JVM's, and can thus be an
+ *     upgrade
  */
 public record LocalClusterOptions(
         Path directory,

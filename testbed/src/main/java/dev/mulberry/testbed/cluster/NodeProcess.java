@@ -27,8 +27,8 @@ final class NodeProcess {
 
     /**
      * Stops process $0 until standard input closes. A stopped node cannot notice that its parent died, so this shell
-     * outlives the parent just long enough to let the node continue and exit. The signal is asynchronous, so the script prints
-     * its line only once Linux lists no thread of the process as running or sleeping.
+     * outlives the parent just long enough to let the node continue and exit. The signal is asynchronous, so the script
+     * prints its line only once Linux lists no thread of the process as running or sleeping.
      */
     private static final String PAUSE_SCRIPT = """
             trap '' INT TERM HUP

@@ -65,7 +65,10 @@ public final class LoadGenerator implements AutoCloseable {
     private final List<MulberryClient> clients = new ArrayList<>();
     private final List<Connection> connections = new ArrayList<>();
 
-    /** @param mayGenerateIds whether to send ids of the client library if the schedule allows it. It needs a new cluster and one generator */
+    /**
+     * @param mayGenerateIds whether to send ids of the client library if the schedule allows it. It needs a new cluster
+     *     and one generator
+     */
     public LoadGenerator(
             ClusterConfiguration cluster, Schedule schedule, VenueMapping mapping, boolean mayGenerateIds) {
         this.cluster = cluster;

@@ -32,10 +32,15 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A timer's only result is that requests are sent.
 final class LoadLoop {
-    /** Lets the loop read answers during a backlog, yet is large enough for each session's requests to share a write. */
+    /**
+     * Lets the loop read answers during a backlog, yet is large enough for each session's requests to share a write.
+     */
     private static final int MAX_REQUESTS_PER_POLL = 16_384;
 
-    /** Requests are looked up this many at a time, so that the cache misses on their rows, instruments and sessions overlap. */
+    /**
+     * Requests are looked up this many at a time, so that the cache misses on their rows, instruments and sessions
+     * overlap.
+     */
     private static final int PREPARED_COUNT = 32;
 
     private static final long SET_UP_RETRY_MILLIS = 50;

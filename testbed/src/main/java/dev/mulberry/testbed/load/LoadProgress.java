@@ -16,8 +16,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Counts that decide when a phase is over. The report and the checker use none of
- * them. Each reader first counts what the event loops have logged since the last one, so the loops spend no time on it.
+ * Counts that decide when a phase is over. The report and the checker use none of them. Each reader first counts what
+ * the event loops have logged since the last one, so the loops spend no time on it.
  */
 public final class LoadProgress {
     private static final byte SENT = 1;

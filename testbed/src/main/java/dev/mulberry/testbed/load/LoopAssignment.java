@@ -8,8 +8,9 @@ import java.util.Comparator;
 import java.util.stream.IntStream;
 
 /**
- * Divides a generator's accounts among its event loops. Each loop gets an equal share of each site's messages, so that the
- * loops stay even when the demand moves to another site. An account has one loop, which keeps its requests in order.
+ * Divides a generator's accounts among its event loops. Each loop gets an equal share of each site's messages, so that
+ * the loops stay even when the demand moves to another site. An account has one loop, which keeps its requests in
+ * order.
  */
 final class LoopAssignment {
     /** Includes a margin for orders that sweep postings. */

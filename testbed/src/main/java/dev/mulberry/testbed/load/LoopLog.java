@@ -47,7 +47,9 @@ final class LoopLog {
                 published.get(REJECTED_COUNT));
     }
 
-    /** Returns the request's sequence number. {@code targetSequence} is that of the request which it amends or cancels. */
+    /**
+     * Returns the request's sequence number. {@code targetSequence} is that of the request which it amends or cancels.
+     */
     int addRequest(int requestIndex, int targetSequence) {
         requestIndexes.addInt(requestIndex);
         targetSequences.addInt(targetSequence);
@@ -64,7 +66,9 @@ final class LoopLog {
         return targetSequence == NO_TARGET ? 0 : wireIds[targetSequence];
     }
 
-    /** Returns the index in the schedule of the request that was sent with the generated {@code wireId}. Thread-safe. */
+    /**
+     * Returns the index in the schedule of the request that was sent with the generated {@code wireId}. Thread-safe.
+     */
     int findRequestIndex(long wireId) {
         int sequence = Arrays.binarySearch(wireIds, 0, published.get(SENT_COUNT), wireId);
         return sequence < 0 ? RequestIndex.NOT_FOUND : getRequestIndex(sequence);
@@ -103,7 +107,10 @@ final class LoopLog {
         }
     }
 
-    /** Passes the entries since the last call to {@code progress}, each request before its responses, and leaves them with the ids of the schedule. */
+    /**
+     * Passes the entries since the last call to {@code progress}, each request before its responses, and leaves them
+     * with the ids of the schedule.
+     */
     void replayNewEntries(LoadProgress progress, GeneratedIdTable generatedIds) {
         int responseCount = published.get(RESPONSE_COUNT);
         int sentCount = published.get(SENT_COUNT);

@@ -23,8 +23,8 @@ import java.util.concurrent.locks.LockSupport;
 import org.agrona.IoUtil;
 
 /**
- * Loads the host as a local cluster at its peak would, but with loops that only read the clock and logs that only write. It
- * records when each loop could not run, and each write. See journal/measurements/where-the-time-goes.md.
+ * Loads the host as a local cluster at its peak would, but with loops that only read the clock and logs that only
+ * write. It records when each loop could not run, and each write. See journal/measurements/where-the-time-goes.md.
  */
 public final class HostProbe {
     private static final int MAX_LOOP_COUNT = 27;

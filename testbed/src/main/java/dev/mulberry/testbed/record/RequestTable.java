@@ -9,8 +9,8 @@ import java.util.List;
 import org.agrona.MutableDirectBuffer;
 
 /**
- * Every request of a run in time order. With several generators each holds the whole table and marks only the rows
- * that it sent. Once filled, the table may be read by any thread, and each row marked by one.
+ * Every request of a run in time order. With several generators each holds the whole table and marks only the rows that
+ * it sent. Once filled, the table may be read by any thread, and each row marked by one.
  */
 public final class RequestTable implements AutoCloseable {
     private static final int TIME = 0;

@@ -12,11 +12,11 @@ import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * The responses that one thread received, in arrival order. All responses of a connection are in one log. Another thread
- * may read the responses whose count the appending thread has published to it.
+ * The responses that one thread received, in arrival order. All responses of a connection are in one log. Another
+ * thread may read the responses whose count the appending thread has published to it.
  *
- * <p>Ten minutes at the peak rate are over 400 million responses, so they are packed: five bytes of enumerations and flags,
- * a word with the length of each number, and the numbers in zigzag form without their leading zero bytes.
+ * <p>Ten minutes at the peak rate are over 400 million responses, so they are packed: five bytes of enumerations and
+ * flags, a word with the length of each number, and the numbers in zigzag form without their leading zero bytes.
  */
 public final class ResponseLog implements AutoCloseable {
     private static final int LENGTHS = 0;

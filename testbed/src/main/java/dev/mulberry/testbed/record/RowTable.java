@@ -9,7 +9,10 @@ import java.util.Arrays;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Fixed-size rows in native memory, allocated in small chunks so that growth never copies. One thread appends, and another may read the rows that it was told about. */
+/**
+ * Fixed-size rows in native memory, allocated in small chunks so that growth never copies. One thread appends, and
+ * another may read the rows that it was told about.
+ */
 final class RowTable implements AutoCloseable {
     private static final int CHUNK_SHIFT = 16;
     private static final int ROWS_PER_CHUNK = 1 << CHUNK_SHIFT;

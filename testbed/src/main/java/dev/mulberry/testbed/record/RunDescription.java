@@ -8,8 +8,8 @@ import java.util.List;
  *
  * @param title the workload or trace, for display
  * @param openEpochMillis the wall time of the open, which also identifies the run
- * @param requestIdOffset added to each request id on the wire, so that a cluster with earlier traffic does not treat the
- *     run's requests as repeats; 0 if the history was empty
+ * @param requestIdOffset added to each request id on the wire, so that a cluster with earlier traffic does not treat
+ *     the run's requests as repeats; 0 if the history was empty
  * @param instrumentShards the shard of each instrument of the schedule
  * @param venueControls whether the run had {@code --venue-controls}
  */

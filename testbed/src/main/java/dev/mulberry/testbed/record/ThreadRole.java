@@ -4,7 +4,10 @@ import java.util.Arrays;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
-/** The job of a thread of a node or of the generator. The first constant whose pattern matches the thread's name applies. */
+/**
+ * The job of a thread of a node or of the generator. The first constant whose pattern matches the thread's name
+ * applies.
+ */
 public enum ThreadRole {
     SHARD("\\w+/shard-\\d+"),
     GATEWAY("\\w+/gateway-\\d+"),

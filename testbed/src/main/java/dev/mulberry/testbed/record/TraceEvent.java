@@ -13,7 +13,10 @@ import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One line of a flight recorder, as docs/operating/monitoring.md describes it. The values that its kind lacks are 0 or null. */
+/**
+ * One line of a flight recorder, as docs/operating/monitoring.md describes it. The values that its kind lacks are 0 or
+ * null.
+ */
 @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
 @JsonIgnoreProperties("time")
 @JsonInclude(JsonInclude.Include.NON_DEFAULT)

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param startNanos when the reading began; the history that was read covers every fill received before then
  * @param lostSites sites that are permitted to have lost requests and unconfirmed fills
- * @param clusterFailures nodes and sessions that ended by themselves, and sites that failed to answer without being lost
+ * @param clusterFailures nodes and sessions that ended by themselves, and sites that failed to answer without being
+ *     lost
  * @param transferCount the number of transfer events since the open
  * @param maxLogicalCounter the largest logical part of an event's hybrid timestamp since the open
  * @param elections null if no site answered

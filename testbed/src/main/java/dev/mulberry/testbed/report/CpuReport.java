@@ -13,8 +13,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides the host's CPU time by {@link ThreadRole}. A node's loop does useful work only in its iterations: its other CPU time
- * went into spinning, sleeping and waking.
+ * Divides the host's CPU time by {@link ThreadRole}. A node's loop does useful work only in its iterations: its other
+ * CPU time went into spinning, sleeping and waking.
  *
  * @param usage null without {@code /proc}
  * @param busySharesByLoop the fraction of {@code durationNanos} that each of the nodes' loops spent in iterations

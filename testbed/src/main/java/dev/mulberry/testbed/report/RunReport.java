@@ -40,7 +40,10 @@ public final class RunReport {
         return new RunReport(new ReportBuilder(record, result), record.schedule(), keepFills ? fills : null);
     }
 
-    /** Writes {@code report.json}, {@code report.html}, {@code slow-fills.csv} and any {@code fills.csv}. The record must still be open. */
+    /**
+     * Writes {@code report.json}, {@code report.html}, {@code slow-fills.csv} and any {@code fills.csv}. The record
+     * must still be open.
+     */
     public void writeFiles(Path outputDirectory) throws IOException {
         Files.createDirectories(outputDirectory);
         Files.writeString(outputDirectory.resolve("report.json"), formatJson());

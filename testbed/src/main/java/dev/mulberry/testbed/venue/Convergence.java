@@ -17,8 +17,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Waits until every available site holds the events that any of them holds, and reads their digests. A site that fails a
- * query, after the client library's own retries, is unavailable from then on. Used by one thread.
+ * Waits until every available site holds the events that any of them holds, and reads their digests. A site that fails
+ * a query, after the client library's own retries, is unavailable from then on. Used by one thread.
  */
 public final class Convergence {
     private static final ProgressWait IMPORT_WAIT = new ProgressWait(Duration.ofMillis(50), Duration.ofSeconds(30));
@@ -70,7 +70,9 @@ public final class Convergence {
         return combineLiveCursors(Math::min);
     }
 
-    /** Reads each site's digest through the earliest frontier of each shard. Call {@link #waitUntilReplicated} first. */
+    /**
+     * Reads each site's digest through the earliest frontier of each shard. Call {@link #waitUntilReplicated} first.
+     */
     public List<SiteDigest> readDigests() {
         long[] timestamps = IntStream.range(0, operator.getShardCount())
                 .mapToLong(shard -> getDigests(shard)

@@ -53,8 +53,8 @@ public final class QuotaProbe {
     }
 
     /**
-     * Returns the fraction of the isolated site's share and reserve that passed to its peers, as one of them sees a fixed
-     * random sample of instruments at both ends of the isolation. Returns null if there was nothing to measure.
+     * Returns the fraction of the isolated site's share and reserve that passed to its peers, as one of them sees a
+     * fixed random sample of instruments at both ends of the isolation. Returns null if there was nothing to measure.
      */
     public @Nullable Double measureReclaimedRatio(List<Instrument> instruments, Isolation isolation, long endMillis)
             throws InterruptedException {

@@ -17,7 +17,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
-/** The controls of {@code bench --venue-controls}. Every request is checked against them, and only the {@link Relationships} have an effect, so a run shows their cost. */
+/**
+ * The controls of {@code bench --venue-controls}. Every request is checked against them, and only the
+ * {@link Relationships} have an effect, so a run shows their cost.
+ */
 final class VenueControls {
 
     /** A run is only a small part of a firm's trading day. */

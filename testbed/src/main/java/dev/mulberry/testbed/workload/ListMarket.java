@@ -9,7 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** The {@code lists} workload: one trader at a time sends block orders for many quiet books. Quantities are face amounts. */
+/**
+ * The {@code lists} workload: one trader at a time sends block orders for many quiet books. Quantities are face
+ * amounts.
+ */
 final class ListMarket {
     private static final int MAX_POSTINGS_PER_BOOK = 4;
     private static final long[] POSTING_QUANTITIES = {

@@ -37,11 +37,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Takes three sites of one node through the operations whose cost grows with the number of postings, and prints the time and memory of each, and
- * what a {@link RequestProbe} at each site saw meanwhile. docs/internals/performance.md has the command.
+ * Takes three sites of one node through the operations whose cost grows with the number of postings, and prints the
+ * time and memory of each, and what a {@link RequestProbe} at each site saw meanwhile. docs/internals/performance.md
+ * has the command.
  *
- * <p>The arguments are a new directory, the number of postings, the first of 15 ports, and a scenario. {@code day} loads, trades, restarts a site and
- * closes. {@code cut SECONDS} replaces every posting while site c is partitioned, and heals while a drop copy at c replays all reports.
+ * <p>The arguments are a new directory, the number of postings, the first of 15 ports, and a scenario. {@code day}
+ * loads, trades, restarts a site and closes. {@code cut SECONDS} replaces every posting while site c is partitioned,
+ * and heals while a drop copy at c replays all reports.
  */
 public final class ScaleBenchmark {
     static final long PRICE = Prices.parse("100");

@@ -21,8 +21,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a workload at three sites in virtual time, and writes the command logs of site a for {@link
- * CommandLogBenchmark}. Arguments: {@code WORKLOAD ORDERS_PER_SECOND SECONDS INSTRUMENT_COUNT OUTPUT_FILE [venue-controls]}.
+ * Runs a workload at three sites in virtual time, and writes the command logs of site a for
+ * {@link CommandLogBenchmark}. Arguments: {@code WORKLOAD ORDERS_PER_SECOND SECONDS INSTRUMENT_COUNT OUTPUT_FILE
+ * [venue-controls]}.
  */
 final class CommandLogRecorder {
     private static final long SEED = 1;

@@ -16,11 +16,17 @@ import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** The engine's commands for the controls of {@code bench --venue-controls}. Each shard is the pool of every firm's allowance. */
+/**
+ * The engine's commands for the controls of {@code bench --venue-controls}. Each shard is the pool of every firm's
+ * allowance.
+ */
 record ControlledVenue(Population population) {
     private static final int PROTECTION_INTERVAL_MILLIS = 1000;
 
-    /** Gives the post or order that {@code commands} has just written a client order id, and returns the command's new length. */
+    /**
+     * Gives the post or order that {@code commands} has just written a client order id, and returns the command's new
+     * length.
+     */
     static int appendClientOrderId(CommandWriter commands, int commandLength, long requestId) {
         byte[] id = Long.toString(requestId + 1_000_000_000_000_000_000L).getBytes(US_ASCII);
         UnsafeBuffer reference = new UnsafeBuffer(new byte[ClientReference.EMPTY_ENCODED_LENGTH + id.length]);

@@ -2,7 +2,10 @@ package dev.mulberry.testbed.rebalancing;
 
 import java.util.Arrays;
 
-/** The fills of each request, by its index in the workload. Threads that replay different shards write disjoint elements. */
+/**
+ * The fills of each request, by its index in the workload. Threads that replay different shards write disjoint
+ * elements.
+ */
 final class OrderResults {
     final long[] quantities;
     final int[] fillCounts;

@@ -20,8 +20,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Compares quota policies on the production engines in virtual time. Arguments: {@code
- * default|rules|policies|features|parking|protection|cut WORKLOAD ORDERS_PER_SECOND SECONDS SEED}. See docs/internals/rebalancing.md.
+ * Compares quota policies on the production engines in virtual time. Arguments:
+ * {@code default|rules|policies|features|parking|protection|cut WORKLOAD ORDERS_PER_SECOND SECONDS SEED}. See
+ * docs/internals/rebalancing.md.
  */
 final class RebalancingBenchmark {
     private RebalancingBenchmark() {}

@@ -13,9 +13,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Compares the events of the workloads under rules versions 3 to 5 with those of releases 0.4.0 to 0.6.0. After a change
- * to a workload, {@link #main} prints new digests for the version {@code arguments[0]} if that release's engine is first
- * on the class path.
+ * Compares the events of the workloads under rules versions 3 to 5 with those of releases 0.4.0 to 0.6.0. After a
+ * change to a workload, {@link #main} prints new digests for the version {@code arguments[0]} if that release's engine
+ * is first on the class path.
  */
 class ReleasedWorkloadsTest {
     private static final PolicySettings POLICY = new PolicySettings(PolicyKind.FORECAST, 0, 70, 1000);

@@ -19,7 +19,10 @@ import java.util.function.IntPredicate;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 
-/** What three sites did with a workload, beside the central book, as {@code report.json} defines it. Shards may add to it concurrently. */
+/**
+ * What three sites did with a workload, beside the central book, as {@code report.json} defines it. Shards may add to
+ * it concurrently.
+ */
 final class ReplayTotals {
     static final String HEADER =
             "local   refusal fok    cents   fills  queue_ms transfers hot     reserve events reclaimable reclaimed";
@@ -108,7 +111,10 @@ final class ReplayTotals {
         return results.getFillsPerOrder() / central.results.getFillsPerOrder();
     }
 
-    /** Returns by how much orders filled worse than in the central book, per unit. At a price of 100, a cent is a basis point. */
+    /**
+     * Returns by how much orders filled worse than in the central book, per unit. At a price of 100, a cent is a basis
+     * point.
+     */
     double getPriceShortfallCents() {
         double shortfall = 0;
         double commonQuantity = 0;

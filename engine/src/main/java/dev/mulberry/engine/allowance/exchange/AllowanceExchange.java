@@ -19,8 +19,9 @@ import dev.mulberry.protocol.Values;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Moves allowance to the shards that need it. A message leaves only after the entry that debited it has committed, and is a command in
- * the recipient's log. It may be lost: a waiting order repeats its request, and each answer states the link's totals.
+ * Moves allowance to the shards that need it. A message leaves only after the entry that debited it has committed, and
+ * is a command in the recipient's log. It may be lost: a waiting order repeats its request, and each answer states the
+ * link's totals.
  */
 public final class AllowanceExchange {
     /** How often a shard repeats a request that a waiting order needs, and how often a pool does. */
@@ -207,8 +208,9 @@ public final class AllowanceExchange {
     }
 
     /**
-     * Sends what the peer lacks, and evens out the rest. Even what is withheld may go to a peer that knows the same reductions, because
-     * that withholds too. Of two sites whose orders wait, the first in the alphabet gets the allowance.
+     * Sends what the peer lacks, and evens out the rest. Even what is withheld may go to a peer that knows the same
+     * reductions, because that withholds too. Of two sites whose orders wait, the first in the alphabet gets the
+     * allowance.
      */
     private void servePeer(int firmId, int link, long inFlight, AllowanceCommandDecoder request) {
         if (request.reductionTotal() >= allowances.getReductionTotal(firmId)) {
@@ -234,7 +236,10 @@ public final class AllowanceExchange {
         collectAllowance(firmId, shortfall);
     }
 
-    /** Recalls the allowance of the site's other shards. Asks the peers for what those cannot hold or, in a repeat, have not returned. */
+    /**
+     * Recalls the allowance of the site's other shards. Asks the peers for what those cannot hold or, in a repeat, have
+     * not returned.
+     */
     private void collectAllowance(int firmId, long shortfall) {
         boolean isRepeat = getNowNanos() < demands.get(firmId, NEXT_REQUEST_NANOS) + DEMAND_LIFETIME_NANOS;
         if (shortfall > 0 && tryStartInterval(firmId, NEXT_REQUEST_NANOS, POOL_RETRY_NANOS)) {

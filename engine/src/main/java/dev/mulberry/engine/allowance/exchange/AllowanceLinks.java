@@ -8,8 +8,8 @@ import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.protocol.Protocol;
 
 /**
- * The totals of a firm's allowance that this shard has sent to and received from each other shard today. Every message states both, so
- * a lost, repeated or reordered one neither creates nor destroys allowance.
+ * The totals of a firm's allowance that this shard has sent to and received from each other shard today. Every message
+ * states both, so a lost, repeated or reordered one neither creates nor destroys allowance.
  */
 final class AllowanceLinks extends KeyedRows {
     private static final RowLayout LAYOUT = KeyedRows.createLayout();
@@ -23,7 +23,9 @@ final class AllowanceLinks extends KeyedRows {
         super(store, "allowanceLinks", LAYOUT);
     }
 
-    /** Returns the link's row, whose totals start at 0 on each day and with each {@code incarnation} of the other site. */
+    /**
+     * Returns the link's row, whose totals start at 0 on each day and with each {@code incarnation} of the other site.
+     */
     int openLink(int firmId, int site, int shardId, int day, int incarnation) {
         long address = (long) site * Protocol.MAX_SHARD_COUNT + shardId;
         int link = findRow(firmId, address);

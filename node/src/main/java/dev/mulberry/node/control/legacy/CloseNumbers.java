@@ -6,8 +6,9 @@ import java.util.Map;
 import org.agrona.collections.LongHashSet;
 
 /**
- * Numbers the closes of the venue, each of which a shard runs once. A close that is repeated before the resume, or on the other side
- * of a partition, has the same number, and numbers merge by maximum. Closes of earlier rules have no number, and are counted.
+ * Numbers the closes of the venue, each of which a shard runs once. A close that is repeated before the resume, or on
+ * the other side of a partition, has the same number, and numbers merge by maximum. Closes of earlier rules have no
+ * number, and are counted.
  */
 public final class CloseNumbers {
     private static final int UNNUMBERED = 0;
@@ -20,7 +21,10 @@ public final class CloseNumbers {
 
     private final long[] lastHaltIdsBySite = new long[NodeId.MAX_SITE_COUNT];
 
-    /** The highest number whose halt each site has removed. It counts once the resume has removed all the halts that it saw. */
+    /**
+     * The highest number whose halt each site has removed. It counts once the resume has removed all the halts that it
+     * saw.
+     */
     private final int[] removedNumbersBySite = new int[NodeId.MAX_SITE_COUNT];
 
     private final RestrictionNumbers numbers = new RestrictionNumbers();

@@ -5,9 +5,10 @@ import dev.mulberry.clock.ClockGuard;
 /**
  * The numbers of one kind of close, or of one account's disables, and which of them this site must run.
  *
- * <p>A partitioned site that misses a resume stays closed, and so takes the next close for a repeat while the other side gives it a new
- * number. Everything that is live at that site is younger than that close, so it does not run the close if that has ended too.
- * Whether it runs or not, its {@link dev.mulberry.node.reference.OperatorWatermark} ends what preceded it.
+ * <p>A partitioned site that misses a resume stays closed, and so takes the next close for a repeat while the other
+ * side gives it a new number. Everything that is live at that site is younger than that close, so it does not run the
+ * close if that has ended too. Whether it runs or not, its {@link dev.mulberry.node.reference.OperatorWatermark} ends
+ * what preceded it.
  */
 public final class RestrictionNumbers {
     /** In place of the time of an end, lets no later restriction be skipped. */
