@@ -32,7 +32,8 @@ record ControlOutage(Simulation simulation, RandomChoices choices) {
                 ? message -> message.getSourceNodeId() != message.getDestinationNodeId()
                 : Links.around(node.getName());
         // Without only the changes, the nodes still hear their leader.
-        Predicate<Message> lostMessages = choices.getRandom().nextBoolean()
+        boolean losesAllMessages = choices.getRandom().nextBoolean();
+        Predicate<Message> lostMessages = losesAllMessages
                 ? message -> Address.getRole(message.destination()) == LoopRole.CONTROL
                 : message -> message.getSchemaId() == ChangeBatchDecoder.SCHEMA_ID
                         ? MessageHeaders.getTemplateId(message.bytes(), 0) == ChangeBatchDecoder.TEMPLATE_ID
@@ -41,8 +42,9 @@ record ControlOutage(Simulation simulation, RandomChoices choices) {
                 .getNetwork()
                 .dropMessages(links.and(Links.between(siteName, siteName)).and(lostMessages));
         Operator operator = simulation.getOperator(choices.chooseSiteName());
-        CompletableFuture<String> halt =
-                choices.getRandom().nextBoolean() ? operator.runCommand("halt", "") : new CompletableFuture<>();
+        CompletableFuture<String> halt = losesAllMessages && choices.getRandom().nextBoolean()
+                ? new CompletableFuture<>()
+                : operator.runCommand("halt", "");
         simulation.runFor(DURATION);
         fault.heal();
         var _ = halt.thenCompose(_ -> operator.runCommand("resume", ""));

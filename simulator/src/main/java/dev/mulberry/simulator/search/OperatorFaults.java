@@ -1,6 +1,8 @@
 package dev.mulberry.simulator.search;
 
 import dev.mulberry.engine.command.PolicyKind;
+import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.LoopRole;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.simulator.Simulation;
@@ -18,6 +20,7 @@ import java.util.stream.Stream;
 /** Operator commands that disturb trading or move replicas while other faults go on. */
 record OperatorFaults(Simulation simulation, RandomChoices choices) {
     private static final long MAX_STEP_DELAY_MILLIS = 1200;
+    private static final long MAX_EVENT_DELAY_MILLIS = 3000;
 
     /** A close or disable, and the command that ends it. */
     private record Change(String command, String argument, String undoCommand, String undoArgument) {}
@@ -113,18 +116,26 @@ record OperatorFaults(Simulation simulation, RandomChoices choices) {
 
     /**
      * Partitions one site, and gives and ends {@code change} there and at any site, with one id or two. The heal skips
-     * later steps.
+     * later steps, and lets the changes arrive before the shards' events.
      */
     private Fault giveChangeOnBothSides(Change change) {
         String partitionedSite = choices.chooseSiteName();
         String firstId = chooseId();
         Fault partition = simulation.getNetwork().dropMessages(Links.around(partitionedSite));
+        Fault shardPartition = simulation
+                .getNetwork()
+                .dropMessages(Links.around(partitionedSite)
+                        .and(message -> Address.getRole(message.destination()) == LoopRole.SHARD));
         List<Fault> sides = List.of(
                 scheduleChange(partitionedSite, change, firstId),
                 scheduleChange(
                         choices.chooseSiteName(), change, choices.getRandom().nextInt(3) == 0 ? chooseId() : firstId));
         return () -> {
             partition.heal();
+            simulation
+                    .getCluster()
+                    .getScheduler()
+                    .schedule(choices.chooseDuration(MAX_EVENT_DELAY_MILLIS), shardPartition::heal);
             sides.forEach(Fault::heal);
         };
     }

@@ -6,6 +6,7 @@ import dev.mulberry.client.model.Order;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.simulator.check.TrackedRequest;
+import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import java.util.List;
@@ -140,6 +141,21 @@ class MissedChangeScenarioTest extends OperatorScenario {
         healLinks();
 
         assertThat(buy(connectTrader("c"), 1_000)).isEqualTo(30);
+    }
+
+    @Test
+    void disableThatArrivesWithItsEnableEndsAPostingBeforeAnyEventOfItsSite() {
+        SimulatedClient dealer = connectDealer("c");
+        SimulatedClient trader = connectTrader("c");
+        dropMessages(Links.around("c").and(Scenario::isEventBatch));
+        Fault partition = dropMessages(Links.around("c"));
+        postOffer(dealer, 90);
+        runAndReverseCommand("a", "accounts.disable", "dealer-1");
+        partition.heal();
+        runForMillis(2_000);
+
+        assertThat(listEvents("c", EventType.CANCEL_PENDING)).hasSize(1);
+        assertThat(buy(trader, 10)).isZero();
     }
 
     /** A scope has slots for eight. */
