@@ -266,6 +266,7 @@
 - [A halt left no event at a site that could not log events](operator-changes/halt-without-an-event.md)
 - [A missed close or disable never ran at a site that had given its own](operator-changes/missed-change-with-equal-number.md)
 - [A disable that ended during a cut cancelled nothing](operator-changes/missed-disable.md)
+- [A new leader's book showed a blocked dealer's postings](operator-changes/new-leader-shows-blocked-posting.md)
 - [A node that was behind denied that an account exists](operator-changes/node-that-is-behind-denies-a-name.md)
 - [An order ran after the scheduled close if its leader had been paused](operator-changes/order-precedes-due-halt.md)
 - [A posting from just before a disable filled at the heal](operator-changes/posting-just-before-missed-disable.md)

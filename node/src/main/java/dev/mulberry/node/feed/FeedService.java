@@ -192,6 +192,7 @@ public final class FeedService implements ShardService {
 
     @Override
     public long publishResults(long nowNanos) {
+        queryServer.startWaitingSteps(nowNanos);
         int closedLogCount = history.countClosedLogs();
         if (closedLogCount != checkedClosedLogCount) {
             checkedClosedLogCount = closedLogCount;

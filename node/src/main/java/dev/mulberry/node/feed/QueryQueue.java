@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.agrona.collections.Int2IntCounterMap;
 
 /**
@@ -30,11 +31,18 @@ final class QueryQueue {
     private final Int2IntCounterMap stepCountsByAccountId = new Int2IntCounterMap(0);
     private final Map<StepKey, Integer> accountIdsByRunningKey = new HashMap<>();
     private final int maxRunningCount;
+    private final BooleanSupplier mayStart;
     private FairScheduler waitingSteps = new FairScheduler();
     private long startNanos;
 
     QueryQueue(int maxRunningCount) {
+        this(maxRunningCount, () -> true);
+    }
+
+    /** Creates a queue whose steps wait while {@code mayStart} returns false. */
+    QueryQueue(int maxRunningCount, BooleanSupplier mayStart) {
         this.maxRunningCount = maxRunningCount;
+        this.mayStart = mayStart;
     }
 
     /** Starts or queues a step, or drops it if the queue is full. */
@@ -57,7 +65,7 @@ final class QueryQueue {
     }
 
     void startSteps(long nowNanos) {
-        while (waitingSteps.hasJobs() && accountIdsByRunningKey.size() < maxRunningCount) {
+        while (waitingSteps.hasJobs() && accountIdsByRunningKey.size() < maxRunningCount && mayStart.getAsBoolean()) {
             startNanos = nowNanos;
             waitingSteps.runNextJob();
         }

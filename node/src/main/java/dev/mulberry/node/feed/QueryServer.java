@@ -56,10 +56,14 @@ final class QueryServer {
     /** Reads of the engine have a queue of their own, so that they never wait for the disk. */
     private final QueryQueue engineQueries = new QueryQueue(Integer.MAX_VALUE);
 
+    private final QueryQueue bookQueries = new QueryQueue(Integer.MAX_VALUE, this::hasAppliedControls);
     private final QueryQueue historyQueries = new QueryQueue(MAX_RUNNING_HISTORY_READS);
     private final BackgroundScheduler reads;
     private final Shard shard;
     private final MergedHistory history;
+
+    /** The first version of the node's reference data that a book query has found in this leadership, or 0. */
+    private long requiredControlVersion;
 
     QueryServer(Shard shard, MergedHistory history, BackgroundScheduler reads) {
         this.reads = reads;
@@ -71,15 +75,9 @@ final class QueryServer {
         // A step may run after this message's buffer has been reused.
         DirectBuffer copy = BatchReader.copyBytes(frameBytes, 0, frameBytes.capacity());
         new FrameReader().read(copy, 0, copy.capacity(), frame -> {
-            boolean readsEngine = frame.getTemplateId() == BookQueryDecoder.TEMPLATE_ID
-                    || frame.getTemplateId() == RequestIdQueryDecoder.TEMPLATE_ID
-                    || frame.getTemplateId() == PendingSitesQueryDecoder.TEMPLATE_ID
-                    || frame.getTemplateId() == OpenRequestQueryDecoder.TEMPLATE_ID
-                    || frame.getTemplateId() == OperatorCancelDecoder.TEMPLATE_ID
-                    || frame.getTemplateId() == QuotaQueryDecoder.TEMPLATE_ID;
             QueryStep step = new QueryStep(
                     shard,
-                    readsEngine ? engineQueries : historyQueries,
+                    chooseQueue(frame.getTemplateId()),
                     new StepKey(gatewayAddress, query.stepId()),
                     query.accountId(),
                     query.duplicatePosition(),
@@ -89,12 +87,38 @@ final class QueryServer {
     }
 
     void startWaitingSteps(long nowNanos) {
+        bookQueries.startSteps(nowNanos);
         historyQueries.startSteps(nowNanos);
     }
 
     void onLeadershipLost() {
         engineQueries.clear();
+        bookQueries.clear();
         historyQueries.clear();
+        requiredControlVersion = 0;
+    }
+
+    private QueryQueue chooseQueue(int templateId) {
+        return switch (templateId) {
+            case BookQueryDecoder.TEMPLATE_ID -> bookQueries;
+            case RequestIdQueryDecoder.TEMPLATE_ID,
+                    PendingSitesQueryDecoder.TEMPLATE_ID,
+                    OpenRequestQueryDecoder.TEMPLATE_ID,
+                    OperatorCancelDecoder.TEMPLATE_ID,
+                    QuotaQueryDecoder.TEMPLATE_ID -> engineQueries;
+            default -> historyQueries;
+        };
+    }
+
+    /**
+     * A book shows blocks and halts. The answer to such a change waits only for the shards that have a leader, so a new leader must first
+     * apply those that its node already has.
+     */
+    private boolean hasAppliedControls() {
+        if (requiredControlVersion == 0) {
+            requiredControlVersion = shard.getNodeContext().getReferenceData().getVersion();
+        }
+        return shard.getEngine().getControls().getControlVersion() >= requiredControlVersion;
     }
 
     private void dispatchQuery(QueryStep step, Frame frame) {

@@ -74,7 +74,15 @@ final class FakeLeader extends InMemoryLeader {
         backgroundScheduler = new BackgroundScheduler(venue);
         service = new FeedService(this, new FeedLoopState(backgroundScheduler));
         service.onLeadershipGained();
+        proposeControlVersion();
         announceLeadership();
+    }
+
+    /** Stands for the control service, whose first proposal the book queries await. */
+    private void proposeControlVersion() {
+        CommandWriter commands = new CommandWriter();
+        int length = commands.writeControlVersion(node.getReferenceData().getVersion());
+        proposals.add(FakeVenue.copyBytes(commands.getBuffer(), 0, length));
     }
 
     void announceLeadership() {

@@ -8,8 +8,10 @@ import dev.mulberry.client.model.Book;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.session.Queries;
+import dev.mulberry.node.runtime.Address;
 import dev.mulberry.protocol.CommandBody;
 import dev.mulberry.protocol.TimeInForce;
+import dev.mulberry.raft.RaftGroup;
 import dev.mulberry.simulator.check.TrackedRequest;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
@@ -17,6 +19,7 @@ import dev.mulberry.simulator.workload.SimulatedClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -129,6 +132,23 @@ class CounterpartyScenarioTest extends Scenario {
 
         runDealerCommand(dealer, "block", "Fund");
         assertThat(buy(traderAtB, 1)).isZero();
+    }
+
+    @Test
+    void newLeaderShowsNoPostingOfABlockThatWasAnsweredWhileTheShardHadNoLeader() {
+        Fault shardOutage = dropMessages(Links.between("b", "b")
+                .and(message -> message.getSchemaId() == RaftGroup.SCHEMA_ID
+                        && message.destination() == Address.ofShard(message.getDestinationNodeId(), 0)));
+        simulation.runUntil(
+                "the shard has no leader",
+                () -> simulation.getCluster().findLeader(1, 0).isEmpty());
+        assertThat(runDealerCommand(dealer, "block", "Fund")).containsExactly(List.of("Bank has blocked Fund"));
+        simulation.getNodes("b").forEach(node -> node.setDiskLatency(Duration.ofMillis(20)));
+
+        CompletableFuture<Book> book = traderAtB.readBook(getInstrument());
+        shardOutage.heal();
+
+        assertThat(simulation.awaitResult(book).offers()).isEmpty();
     }
 
     private void setFirm(SimulatedClient client, String firm) {
