@@ -68,6 +68,7 @@ public final class SimulatedClient {
     private int site;
     private long firstRequestId = 1;
     private long lastRequestId;
+    private long lastIdOfClosedSessions;
     private boolean usesCounterIds;
     private @Nullable TrackedRequest<?> lastRequest;
 
@@ -222,7 +223,13 @@ public final class SimulatedClient {
     /** Sends a settled request again with its id, as a restarted application would. */
     public <R extends Request> TrackedRequest<R> repeat(TrackedRequest<R> original) {
         TrackedRequest<R> tracked = checker.trackRequest(original.getRequest(), site);
-        getDriver().sendRequest(original.getRequest());
+        SessionDriver session = getDriver();
+        if (original.getReports().isEmpty() && original.getRequest().requestId() <= lastIdOfClosedSessions) {
+            // A closed session's copy may still be in transit, and a new session can know that only from its caller.
+            session.resendRequest(original.getRequest());
+        } else {
+            session.sendRequest(original.getRequest());
+        }
         store.addRequest(tracked);
         return tracked;
     }
@@ -238,10 +245,7 @@ public final class SimulatedClient {
         }
     }
 
-    /**
-     * Sends again, in the same session, the recent requests that have ended as {@code OUTCOME_UNKNOWN} without a
-     * report.
-     */
+    /** Sends again the recent requests that have ended as {@code OUTCOME_UNKNOWN} without a report. */
     void resendUnknownRequests() {
         store.listResendableRequests(site).stream()
                 .filter(tracked -> tracked.getReports().isEmpty())
@@ -336,6 +340,7 @@ public final class SimulatedClient {
     private SessionDriver getDriver() {
         if (driver.isClosed()) {
             driver = driverFactory.apply(site);
+            lastIdOfClosedSessions = lastRequestId;
         }
         return driver;
     }
