@@ -24,6 +24,7 @@ The snapshot download had the first fault too. With a chunk that takes twice the
 | **A timeout that doubles during silence, and is at least twice the last page's delay** | Chosen, for snapshots too. A duplicate restarts the timer, because the answer may be queued behind it |
 | **A source refuses at once, and names the end of its gap** | Chosen. The requester splits its own gap there. A refusal reads no file |
 | **A window for snapshots too** | Chosen. At one chunk per round trip, seed 41002395 spent 12 of its 20 s on two downloads from another site |
+| **A loop's downloads share 48 pages** | Chosen. With 16 each, four shards could exceed the 8 MiB after which a connection drops messages, while the last shard alone got 30 MB/s. It now gets 90 (computed, not measured) |
 | Ask one source for all ranges before the next source | Would fetch an old range from a peer before the newest one from another site |
 | Followers ask each other first | Not built: they fetch in step, so each would refuse the other |
 

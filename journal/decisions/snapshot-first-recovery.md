@@ -80,7 +80,7 @@ one survivor it imports as before. Adoption is allowed on top of a partial impor
 | 4,000 fills | Under 434 | 0 |
 
 `SiteFromSnapshotScenarioTest` asserts these bounds with every page dropped. The snapshot grows with the live state and the request table, which have limits.
-It travels at [up to 16 chunks](history-fetch.md) of 128 KiB per round trip and shard.
+It travels at [up to 48 chunks](history-fetch.md) of 128 KiB per round trip and shard loop.
 
 **Archives (simulator seed 29).** Expired events came at one page per two round trips, which had sufficed for a damaged block. A replacement with a short retention
 period missed the progress limit. The archive is now streamed like the rest, and a peer that lacks the events says so.

@@ -111,8 +111,8 @@ final class QueryServer {
     }
 
     /**
-     * A book shows blocks and halts. The answer to such a change waits only for the shards that have a leader, so a new leader must first
-     * apply those that its node already has.
+     * A book shows blocks and halts. The answer to such a change waits only for the shards that have a leader, so a new
+     * leader must first apply those that its node already has.
      */
     private boolean hasAppliedControls() {
         if (requiredControlVersion == 0) {

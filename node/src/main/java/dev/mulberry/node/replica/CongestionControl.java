@@ -11,10 +11,16 @@ import java.util.concurrent.TimeUnit;
  * See journal/decisions/history-fetch.md.
  */
 final class CongestionControl {
+    /**
+     * These are 6 MiB, and a connection drops what exceeds 8 MiB of unsent bytes. At a round trip of 70 ms they allow
+     * 90 MB/s.
+     */
+    static final int MAX_CONNECTION_PAGE_COUNT = 48;
+
     /** The limits for a source. The round trip to another site, of about 70 ms, needs the larger window. */
     enum Link {
         LOCAL(8, TimeUnit.MILLISECONDS.toNanos(250)),
-        CROSS_SITE(16, TimeUnit.SECONDS.toNanos(1));
+        CROSS_SITE(MAX_CONNECTION_PAGE_COUNT, TimeUnit.SECONDS.toNanos(1));
 
         final int maxWindowPageCount;
         final long minTimeoutNanos;
@@ -35,8 +41,10 @@ final class CongestionControl {
     private long waitStartNanos;
     private long lastPageDelayNanos;
 
-    int getWindowPageCount(Link link) {
-        return Math.min(windowPageCount, link.maxWindowPageCount);
+    /** Returns the window of one of a loop's {@code downloadCount} downloads, which may all use one connection. */
+    int getWindowPageCount(Link link, int downloadCount) {
+        int sharePageCount = MAX_CONNECTION_PAGE_COUNT / Math.max(1, downloadCount);
+        return Math.min(windowPageCount, Math.clamp(sharePageCount, 1, link.maxWindowPageCount));
     }
 
     /** Starts or continues a wait, and returns the time at which the request may be repeated. */
@@ -57,7 +65,7 @@ final class CongestionControl {
 
     void onStoredPage(long nowNanos) {
         onPage(nowNanos);
-        windowPageCount = Math.min(windowPageCount + 1, Link.CROSS_SITE.maxWindowPageCount);
+        windowPageCount = Math.min(windowPageCount + 1, MAX_CONNECTION_PAGE_COUNT);
     }
 
     /** Ends the wait with a page, which may be a duplicate. */

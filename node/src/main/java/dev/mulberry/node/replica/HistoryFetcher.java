@@ -46,6 +46,10 @@ final class HistoryFetcher {
         return requestDeadlineNanos;
     }
 
+    boolean isAwaitingAnswer() {
+        return pendingAttempt != null;
+    }
+
     long getRoundCount() {
         return roundCount;
     }
@@ -152,7 +156,10 @@ final class HistoryFetcher {
         if (link == Link.LOCAL) {
             startSurvey.recordRequest(sourceId, attempt.range());
         }
-        replica.sendTransferMessage(sourceId, new HistoryRequest(attempt.range(), congestion.getWindowPageCount(link)));
+        replica.sendTransferMessage(
+                sourceId,
+                new HistoryRequest(
+                        attempt.range(), congestion.getWindowPageCount(link, replica.countDownloadsOfLoop())));
     }
 
     private Link getLink(int sourceId) {

@@ -54,6 +54,10 @@ final class HistoryRepair {
         return gapReporter.describeGap();
     }
 
+    boolean isAwaitingAnswer() {
+        return fetcher.isAwaitingAnswer();
+    }
+
     void onData(int senderId, HistoryData data, long nowNanos) {
         int origin = data.origin();
         if (!history.isOpen(origin)) {

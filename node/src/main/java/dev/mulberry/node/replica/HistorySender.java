@@ -61,8 +61,7 @@ final class HistorySender {
         } else {
             restartStream(range, /* includesArchive= */ false);
         }
-        windowPageCount =
-                Math.clamp(request.windowPageCount(), 1, CongestionControl.Link.CROSS_SITE.maxWindowPageCount);
+        windowPageCount = Math.clamp(request.windowPageCount(), 1, CongestionControl.MAX_CONNECTION_PAGE_COUNT);
         if (range.fromIndex() == 1 && (getLog().isInGap(1) || getLog().getLastIndex() == 0)) {
             replica.sendTransferMessage(peerId, new HistoryMissing(origin, findGapEnd(1)));
         }

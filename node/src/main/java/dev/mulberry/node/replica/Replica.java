@@ -209,6 +209,14 @@ public final class Replica implements ApplyScheduler.Backlog {
         return transfers.isFetchingSnapshot();
     }
 
+    boolean isDownloading() {
+        return transfers.isDownloading();
+    }
+
+    int countDownloadsOfLoop() {
+        return host.countDownloads();
+    }
+
     /** Requires {@link #acquireStateMachine}. */
     boolean isUnknownPrefixExpired(int origin) {
         return stateMachine.isUnknownPrefixExpired(origin, getHistory().getLog(origin));

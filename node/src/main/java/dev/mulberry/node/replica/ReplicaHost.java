@@ -178,6 +178,11 @@ public final class ReplicaHost implements Loop {
         return replicas.stream().filter(Replica::isFetchingSnapshot).count() < MAX_TRANSFER_COUNT;
     }
 
+    /** Returns the number of replicas that are fetching a snapshot or history. */
+    int countDownloads() {
+        return (int) replicas.stream().filter(Replica::isDownloading).count();
+    }
+
     /** Starts the read of a page for a peer within the background share. The caller bounds its waiting reads. */
     void addTransferRead(Runnable read) {
         backgroundScheduler.addJob(BackgroundWork.STATE_TRANSFER.getOwnerId(), () -> {

@@ -86,8 +86,8 @@ final class SnapshotDownload {
             requestDeadlineNanos = Loop.NO_DEADLINE;
         }
         long remainingChunkCount = receivedBytes == 0 ? 1 : Math.ceilDiv(totalBytes - receivedBytes, chunkBytes);
-        while (requestedChunkCount
-                < Math.min(remainingChunkCount, congestion.getWindowPageCount(link) - unwrittenChunkCount)) {
+        int windowChunkCount = congestion.getWindowPageCount(link, replica.countDownloadsOfLoop());
+        while (requestedChunkCount < Math.min(remainingChunkCount, windowChunkCount - unwrittenChunkCount)) {
             long fileOffset = receivedBytes + (long) requestedChunkCount * chunkBytes;
             replica.sendTransferMessage(sourceId, new SnapshotRequest(minIndex, fileOffset));
             requestedChunkCount++;

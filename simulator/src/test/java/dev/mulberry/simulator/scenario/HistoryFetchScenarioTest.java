@@ -140,6 +140,22 @@ class HistoryFetchScenarioTest extends Scenario {
         assertThat(simulation.getNodes("c")).noneMatch(HistoryFetchScenarioTest::hasGaps);
     }
 
+    @Test
+    void leaderOfAReplacementFetchesMoreThanTwentyPagesPerRoundTrip() {
+        startWithHistory(SETTINGS.withNodeCounts(1, 1, 1).withReplicaCount(1), 1);
+        fillOrders(connectTrader("a"), 3000);
+        Fault missingHistory = dropMessages(Message::isHistoryPage);
+        destroySite("c");
+        simulation.awaitResult(simulation.getOperator("a").retireSite("c"));
+        joinSite();
+        missingHistory.heal();
+        simulation.runUntil("the long ranges are left", () -> getCounter("c1", STORED_PAGE_COUNTER) >= 600);
+
+        runForMillis(10 * 70);
+
+        assertThat(getCounter("c1", STORED_PAGE_COUNTER)).isGreaterThan(600 + 10 * 20);
+    }
+
     private void replaceSiteWithSlowHistory() {
         startWithHistory(SETTINGS, 100);
         Fault missingHistory = dropMessages(Message::isHistoryPage);
