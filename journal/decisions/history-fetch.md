@@ -44,5 +44,14 @@ The limit of archive requests counts a peer once per round, or one that refuses 
 | A replacement's nodes after the loss of its leader | A second without a page | Pages in every second |
 | Its followers, 1.5 s after the leader has the history | Gaps, also with every other change | Complete |
 
+## The cost of a small page
+
+With all of that, seed 41003892 at 3e6963fe still missed the limit, and 3 of 680 other seeds needed over 15 s. None stalled. It had 57,000 events to copy, and its source was busy.
+A read was charged for 128 KiB although the simulator's pages have 1 or 2 KiB, so a busy node served 0.25 MB/s instead of its 16. The charge now shrinks with the page, to
+at least a sixteenth. **That changes nothing in production, and makes simulated transfers faster.** The faults that limit or drop history pages still keep replicas incomplete for long.
+The larger shared window landed at the same time, and the two were not measured apart.
+
+## Wrong guesses
+
 My first guess for seed 33000280 was that the replica discarded good pages. They had not arrived: the simulated link still held its queue.
 I found the third cause only because the test of the second still failed after its fix.

@@ -50,6 +50,9 @@ public final class ReplicaHost implements Loop {
      */
     private static final int ROWS_PER_TRANSFER_READ = 4096;
 
+    /** The cost of a read whose page {@code bufferScale} has made very small. */
+    private static final int MIN_ROWS_PER_TRANSFER_READ = 256;
+
     /** The time after {@code NodeHealth.beginShutdown} within which a responsive loop sends its last Raft messages. */
     public static final Duration SHUTDOWN_DELAY = Duration.ofNanos(2 * MAINTENANCE_INTERVAL_NANOS);
 
@@ -185,8 +188,9 @@ public final class ReplicaHost implements Loop {
 
     /** Starts the read of a page for a peer within the background share. The caller bounds its waiting reads. */
     void addTransferRead(Runnable read) {
+        int rowCount = node.getSettings().scaleSize(ROWS_PER_TRANSFER_READ, MIN_ROWS_PER_TRANSFER_READ);
         backgroundScheduler.addJob(BackgroundWork.STATE_TRANSFER.getOwnerId(), () -> {
-            backgroundScheduler.spendRows(BackgroundWork.computeCost(ROWS_PER_TRANSFER_READ, loop.getLoadPressure()));
+            backgroundScheduler.spendRows(BackgroundWork.computeCost(rowCount, loop.getLoadPressure()));
             read.run();
         });
     }
