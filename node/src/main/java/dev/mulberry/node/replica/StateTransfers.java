@@ -59,7 +59,10 @@ final class StateTransfers {
         return isFetchingSnapshot() || repair.isAwaitingAnswer();
     }
 
-    /** Handles a message from another site. Anyone there may read this replica's state, but only a current source may add to it. */
+    /**
+     * Handles a message from another site. Anyone there may read this replica's state, but only a current source may
+     * add to it.
+     */
     void onRemoteMessage(int senderId, @Nullable TransferMessage message, long nowNanos) {
         if (message == null) {
             replica.incrementCounter("malformed_messages");
