@@ -2,33 +2,23 @@ package dev.mulberry.testbed.workload;
 
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
-import dev.mulberry.testbed.market.CentralBook;
 import dev.mulberry.testbed.market.Request;
 import dev.mulberry.testbed.market.Terms;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The {@code blocks} workload: FOK orders that exceed one site's share of a thin book. */
-final class BlockMarket {
+final class BlockMarket extends QuietMarket {
     private static final double MIN_ORDER_FRACTION = 0.4;
     private static final double CONTENDED_FRACTION = 0.1;
     private static final double ALL_OR_NONE_FRACTION = 0.1;
     private static final double MINIMUM_FRACTION = 0.5;
 
-    /** Longer than the default quota wait, so that a replacement does not cancel a block that is being gathered. */
-    private static final long REPLACEMENT_DELAY_NANOS = 500_000_000;
-
-    private final Workload workload;
-    private final RequestStream stream;
-    private final Sampler sampler;
-
     /** One or two slots per instrument, each holding its latest posting. */
     private final List<Request> postings = new ArrayList<>();
 
     BlockMarket(Workload workload, RequestStream stream) {
-        this.workload = workload;
-        this.stream = stream;
-        sampler = new Sampler(workload);
+        super(workload, stream);
     }
 
     void scheduleEvents() {
@@ -53,9 +43,7 @@ final class BlockMarket {
         } else if (fraction < MINIMUM_FRACTION) {
             minQuantity = sampler.drawBetween(quantity / 10, quantity / 2);
         }
-        long price = Sampler.getLevelPrice(side, sampler.drawPriceLevel());
-        return stream.emitRequest(
-                sampler.drawDealer(), instrument, Terms.createPost(side, price, quantity, minQuantity));
+        return emitPosting(instrument, side, quantity, minQuantity);
     }
 
     private void emitOrders() {
@@ -68,16 +56,12 @@ final class BlockMarket {
         int firstSite = sampler.drawSite();
         int orderCount = sampler.drawBoolean(CONTENDED_FRACTION) ? siteCount : 1;
         for (int offset = 0; offset < orderCount; offset++) {
-            Terms terms = Terms.createOrder(
-                    CentralBook.getOppositeSide(posted.side()),
-                    TimeInForce.FOK,
-                    Sampler.getLevelPrice(posted.side(), Sampler.PRICE_LEVEL_COUNT),
-                    sampler.drawBetween(minOrderSize, posted.quantity()),
-                    0);
+            Terms terms = createOrderTerms(
+                    posted.side(), TimeInForce.FOK, sampler.drawBetween(minOrderSize, posted.quantity()));
             stream.emitRequest(sampler.drawTrader((firstSite + offset) % siteCount), posting.instrument(), terms);
         }
         if (wasFillable && stream.getOpenQuantity(posting) < minOrderSize) {
-            stream.scheduleAt(stream.getNowNanos() + REPLACEMENT_DELAY_NANOS, () -> replacePosting(slot));
+            scheduleReplacement(() -> replacePosting(slot));
         }
     }
 

@@ -2,9 +2,7 @@ package dev.mulberry.testbed.workload;
 
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
-import dev.mulberry.testbed.market.CentralBook;
 import dev.mulberry.testbed.market.Request;
-import dev.mulberry.testbed.market.Terms;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -13,7 +11,7 @@ import java.util.stream.IntStream;
  * The {@code lists} workload: one trader at a time sends block orders for many quiet books. Quantities are face
  * amounts.
  */
-final class ListMarket {
+final class ListMarket extends QuietMarket {
     private static final int MAX_POSTINGS_PER_BOOK = 4;
     private static final long[] POSTING_QUANTITIES = {
         500_000, 1_000_000, 1_000_000, 2_000_000, 2_000_000, 3_000_000, 5_000_000, 5_000_000, 10_000_000, 25_000_000
@@ -28,20 +26,11 @@ final class ListMarket {
     /** An order is a multiple of the largest of these that is at most a quarter of its size. */
     private static final long[] ORDER_INCREMENTS = {1_000_000, 250_000, 100_000, 25_000, 5_000};
 
-    /** Longer than the default quota wait, so that a replacement does not cancel a block that is being gathered. */
-    private static final long REPLACEMENT_DELAY_NANOS = 500_000_000;
-
-    private final Workload workload;
-    private final RequestStream stream;
-    private final Sampler sampler;
-
     /** By instrument, one slot per posting. All are on one side. */
     private final List<Request[]> books = new ArrayList<>();
 
     ListMarket(Workload workload, RequestStream stream) {
-        this.workload = workload;
-        this.stream = stream;
-        sampler = new Sampler(workload);
+        super(workload, stream);
     }
 
     void scheduleEvents() {
@@ -57,9 +46,7 @@ final class ListMarket {
     }
 
     private Request emitPosting(int instrument, Side side) {
-        long quantity = POSTING_QUANTITIES[sampler.drawIndex(POSTING_QUANTITIES.length)];
-        long price = Sampler.getLevelPrice(side, sampler.drawPriceLevel());
-        return stream.emitRequest(sampler.drawDealer(), instrument, Terms.createPost(side, price, quantity, 0));
+        return emitPosting(instrument, side, POSTING_QUANTITIES[sampler.drawIndex(POSTING_QUANTITIES.length)], 0);
     }
 
     /** Schedules the orders of one list, and the next list at the time that keeps the workload's rate. */
@@ -84,20 +71,12 @@ final class ListMarket {
         int[] openSlots = IntStream.range(0, book.length)
                 .filter(slot -> isOpen(book[slot]))
                 .toArray();
-        stream.emitRequest(
-                trader,
-                quote.instrument(),
-                Terms.createOrder(
-                        CentralBook.getOppositeSide(postingSide),
-                        sampler.drawBoolean(FOK_FRACTION) ? TimeInForce.FOK : TimeInForce.IOC,
-                        Sampler.getLevelPrice(postingSide, Sampler.PRICE_LEVEL_COUNT),
-                        drawOrderQuantity(quote.terms().quantity()),
-                        0));
+        TimeInForce timeInForce = sampler.drawBoolean(FOK_FRACTION) ? TimeInForce.FOK : TimeInForce.IOC;
+        long quantity = drawOrderQuantity(quote.terms().quantity());
+        stream.emitRequest(trader, quote.instrument(), createOrderTerms(postingSide, timeInForce, quantity));
         for (int slot : openSlots) {
             if (!isOpen(book[slot])) {
-                stream.scheduleAt(
-                        stream.getNowNanos() + REPLACEMENT_DELAY_NANOS,
-                        () -> book[slot] = emitPosting(quote.instrument(), postingSide));
+                scheduleReplacement(() -> book[slot] = emitPosting(quote.instrument(), postingSide));
             }
         }
     }
