@@ -39,6 +39,7 @@ final class CentralBookRun {
     private static final long BASE_PRICE = 1_000_000;
     private static final long PRICE_TICK = 100;
     private static final int SHORT_PARK_IDLE_MILLIS = 200;
+    private static final long HOT_BURST_PAUSE_NANOS = 300 * ShardClock.NANOS_PER_MILLI;
     private static final Set<EventType> FINAL_AMEND_ANSWERS =
             Set.of(EventType.AMENDED, EventType.REPRICED, EventType.REJECTED);
 
@@ -51,15 +52,15 @@ final class CentralBookRun {
     private final int minFillQuantity;
     private final boolean usesMinimums;
     private final boolean hasBlockedDealer;
-
-    /**
-     * Whether some bursts make the book hot. Such a book may refuse an order at once, and that order is not compared.
-     */
     private final boolean hasHotBursts;
-
     private final int minPostingCount;
     private final int parkIdleMillis;
     private int maxDelayMillis = TestVenue.ONE_WAY_MILLIS;
+    private long lastOrderNanos;
+
+    /** Whether no pause has followed a hot burst. The book may then refuse an order at once, which is not compared. */
+    private boolean mayBeHot;
+
     private long lastId;
     private long comparedCount;
 
@@ -183,6 +184,7 @@ final class CentralBookRun {
             orderIds.add(sendOrder(site, TimeInForce.IOC, drawLimitPrice(), drawQuantity(maxUnitCount), 0));
             venue.advance(random.nextInt(maxGapMillis));
         }
+        mayBeHot |= isHot;
         advanceUntil(() -> venue.getSites().stream()
                 .allMatch(site -> site.engine.getQueries().getWaitingOrderCount() == 0));
         orderIds.forEach(orderId -> listFills(venue.getSite(0), orderId).forEach(fill -> book.applyFill(fill, seed)));
@@ -207,7 +209,7 @@ final class CentralBookRun {
 
         long orderId = sendOrder(site, timeInForce, limitPrice, quantity, minQuantity);
         boolean isCompared =
-                hasHotBursts ? site.engine.getQueries().getWaitingOrderCount() > 0 : site.sumFills(orderId) < quantity;
+                mayBeHot ? site.engine.getQueries().getWaitingOrderCount() > 0 : site.sumFills(orderId) < quantity;
         long deadlineNanos = site.nowNanos + Protocol.DEFAULT_QUOTA_WAIT_MILLIS * ShardClock.NANOS_PER_MILLI;
         while (site.engine.getQueries().getWaitingOrderCount() > 0 && site.nowNanos < deadlineNanos) {
             venue.advance(TestVenue.TICK_MILLIS);
@@ -225,6 +227,8 @@ final class CentralBookRun {
     }
 
     private long sendOrder(TestSite site, TimeInForce timeInForce, long limitPrice, long quantity, long minQuantity) {
+        mayBeHot &= site.nowNanos - lastOrderNanos < HOT_BURST_PAUSE_NANOS;
+        lastOrderNanos = site.nowNanos;
         site.commit(site.commands.writeOrder(
                 TRADER,
                 ++lastId,

@@ -32,17 +32,34 @@ class PolicyTest extends ThreeSiteFixture {
     void orderDoesNotQueueForQuotaThatItsHolderIsAboutToSell() {
         selectPolicy(PolicyKind.FORECAST, 0);
         buySteadily(b, 200);
-        // Only a hot book refuses an order on the forecast alone.
-        LongStream.range(0, 60).forEach(_ -> b.buyLocally(++lastOrderId, 10));
-        b.setReachable(a.site, false);
-        b.setReachable(c.site, false);
-        b.offer(1, 50);
-        venue.advance(TestVenue.ONE_WAY_MILLIS);
+        sendBurst(b, 60);
 
-        a.buy(2, TimeInForce.IOC, 10);
+        buyFromShareOfSiteB();
 
         assertThat(a.findAnswerTypes(2)).containsExactly(EventType.ORDER_EXPIRED);
         assertThat(a.findLastAnswer(2).getReason()).isEqualTo(Reason.NO_LOCAL_QUOTA);
+    }
+
+    @Test
+    void bookThatIsBusyButNotHotRefusesNoOrderOnTheForecast() {
+        selectPolicy(PolicyKind.FORECAST, 0);
+        buySteadily(b, 200);
+
+        buyFromShareOfSiteB();
+
+        assertThat(a.findAnswerTypes(2)).containsExactly(EventType.ORDER_QUEUED);
+    }
+
+    @Test
+    void fewOrdersAfterAPauseDoNotMakeABookHotAgain() {
+        selectPolicy(PolicyKind.FORECAST, 0);
+        sendBurst(b, 500);
+        venue.advancePastTimeouts();
+        sendBurst(b, 10);
+
+        buyFromShareOfSiteB();
+
+        assertThat(a.findAnswerTypes(2)).containsExactly(EventType.ORDER_QUEUED);
     }
 
     @Test
@@ -131,6 +148,19 @@ class PolicyTest extends ThreeSiteFixture {
     }
 
     /** Sends one order for 10 per tick, none of which may wait, and returns the quantity filled. */
+    /** Sends the order with request id 2 to site a, for a new posting that is whole at site b. */
+    private void buyFromShareOfSiteB() {
+        b.setReachable(a.site, false);
+        b.setReachable(c.site, false);
+        b.offer(1, 50);
+        venue.advance(TestVenue.ONE_WAY_MILLIS);
+        a.buy(2, TimeInForce.IOC, 10);
+    }
+
+    private void sendBurst(TestSite site, int orderCount) {
+        LongStream.range(0, orderCount).forEach(_ -> site.buyLocally(++lastOrderId, 10));
+    }
+
     private long buySteadily(TestSite site, int orderCount) {
         long filled = 0;
         for (int count = 0; count < orderCount; count++) {

@@ -36,6 +36,7 @@ public final class DemandForecast {
     private static final int IDLE_BOOK_RULES_VERSION = 2;
 
     private static final int FILL_AVERAGE_RULES_VERSION = 4;
+    private static final int BURST_END_RULES_VERSION = 6;
 
     private static final RowLayout LAYOUT = new RowLayout(Books.FORECAST);
     private static final int LAST_ORDER_NANOS = LAYOUT.addLong();
@@ -63,6 +64,10 @@ public final class DemandForecast {
         float gapNanos = getNanosSinceLastOrder(book);
         float decay = Math.max(1 - 1f / WINDOW_ORDER_COUNT, 1 - gapNanos / WINDOW_NANOS);
         long address = getWritableAddress(book);
+        if (gapNanos > WINDOW_NANOS && controls.getRulesVersion() >= BURST_END_RULES_VERSION) {
+            // A count that outlasted its burst would make the next few orders look like another.
+            decay = Math.min(decay, WINDOW_ORDER_COUNT / (float) sumOrderCounts(address));
+        }
         Cells.set(address, LAST_ORDER_NANOS, clock.getShardTimeNanos());
         updateAverage(address, ELAPSED_NANOS, decay, gapNanos);
         updateAverage(address, QUANTITY, decay, (float) quantity);
