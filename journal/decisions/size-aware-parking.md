@@ -52,6 +52,21 @@ Local fills on `blocks` fell from 28% to 16% with whole fills, because an order 
 The last row is the only one that is no worse than release 0.6.0 in both of the first two columns. A small order now counts three times against the
 assumption of blocks, because equal shares fill every small order locally and a whole posting only a third of them.
 
+## How often a quarter fills at once
+
+We counted the orders of up to a quarter of the best posting's remainder. `lists`, seed 100, 60 s:
+
+| Setting | Filled at once % | Events per order | Reclaimable % |
+|---|---|---|---|
+| **Default** | 99.2 | 16.9 | 24 |
+| `park_idle_ms=500` | 99.7 | 18.9 | 24 |
+| `park_idle_ms=100` | 99.9 | 20.7 | 25 |
+| No parking, and so no review | 94.1 | 8.4 | 0 |
+| Fixed parking | 50.4 | 12.6 | 72 |
+
+Nine in ten of the default's misses come within two seconds of the book's last order or posting, before the sites have restored their quarters. Restoring them sooner costs more
+events than it gains fills. In the quiet books of `open`, 99.1% of such orders fill at once, because most are far below a quarter: a share there is a tenth, so that two thirds stay reclaimable.
+
 ## What failed
 
 The sites classify a book separately, and can disagree. In one simulator seed, one site evened out a posting, the other two sent it back, and that never

@@ -66,6 +66,8 @@ block had made large. 700 were blocks in busy books, whose claims failed repeate
 
 The sixth row raises the fills per order of `lists` to 1.028. The last would split a real block wherever small orders have outvoted its size class.
 
+With the next section's rule, 60 s of `open` give 98.93% local fills. Rules version 5 gives 98.90%, and the first rules of version 6 gave 98.79%, as on real processes.
+
 ## Competition is observed, not forecast
 
 A busy book's forecast used to forbid claims, and it cannot tell the end of a burst from its middle. So [an uncontended order could be split](../bugs/matching/uncontended-order-differs-from-central-book.md).
@@ -86,6 +88,7 @@ quota that was gone. So a new order either ends at once or takes no part of a po
 Only such a book refuses an order on the forecast alone, and that can still hit a lone order within 100 ms of a burst. A limit of 160 would extend this to bursts of 17 orders.
 
 A first test for a hot book was a decayed count above 64, which gave 99.06% on `open`. That count falls towards 64 and never below it, so a book would have stayed hot for good.
+A rate had a smaller fault of that kind, because a count above 128 resets the forecast's elapsed time. A pause of 100 ms now cuts the count to 64, which changed no figure of `open`.
 
 ## Contended blocks
 
@@ -107,6 +110,38 @@ all begin with another winner among simultaneous orders, or another time priorit
 The central book takes simultaneous requests in the order of their generation, which
 no site can know. Against itself, it refuses 0.75% when simultaneous orders are shuffled, and 1.27% when the simultaneous postings of
 different sites are too. On seed 2 that is 0.70% and 1.08%, and we score 1.20%.
+
+### A second round of attempts
+
+None was kept. `blocks`, seed 100, 60 s; each row is one change to the default. A *late* order is a queued one that takes over 84 ms.
+
+| Change | Local fills % | Refused % | Late % | p99 ms | Reclaimable % |
+|---|---|---|---|---|---|
+| None | 29.3 | 1.31 | 4.9 | 115 | 22 |
+| The largest claim wins, not the oldest | 29.4 | 1.31 | 5.6 | 117 | 22 |
+| An order that yields repeats its claim until its wait ends | 29.3 | 1.30 | 10.1 | 157 | 22 |
+| No posting is kept whole, so that fewer orders win by being local | 7.1 | 1.40 | 7.8 | 113 | 19 |
+| A claim also releases its site's reserve of the next postings | 29.3 | 1.31 | 3.4 | 112 | 22 |
+| The best posting's holder gets the other postings too, and parks them | 30.6 | 1.31 | 2.4 | 113 | 21 |
+| The same, and a new posting goes to that holder | 30.8 | 1.32 | 2.4 | 113 | 21 |
+| The same, with the others wholly parked | 29.3 | 1.32 | 2.8 | 113 | 25 |
+| The same, with nothing parked | 35.5 | 1.32 | 1.3 | 112 | 1 |
+
+The seventh row was the closest to being kept. It halves the late orders, but leaves the p99, adds 8% to the transfers, and in a cut reclaims 23% instead of 25%.
+Its late orders are of two kinds. Nearly half come in the first 10 s, mostly before the shard has learnt that its books trade blocks. In the traces of the others, a site had
+mostly released its reserve to its own order, and half a round trip later an older claim needed it. Forwarding a release that is still undecided would need a new kind of
+ledger move, with its own proof.
+
+Changing the workload instead shows what the refusals are:
+
+| `blocks` with | Refused % | Late % | p99 ms |
+|---|---|---|---|
+| Equal clocks at all sites | 1.31 | 5.0 | 116 |
+| No two postings at one price | 0.82 | 4.9 | 115 |
+| No simultaneous orders | 0.53 | 0.2 | 78 |
+| Neither | 0.04 | 0.3 | 78 |
+
+So all but 0.04 points are ties that the central book breaks by the order of generation. Both goals hold for orders that do not compete.
 
 ## The minimum fill quantity
 

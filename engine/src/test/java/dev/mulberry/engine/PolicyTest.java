@@ -147,7 +147,6 @@ class PolicyTest extends ThreeSiteFixture {
         venue.getSites().forEach(site -> site.setPolicy(policy, parkPercent, 200));
     }
 
-    /** Sends one order for 10 per tick, none of which may wait, and returns the quantity filled. */
     /** Sends the order with request id 2 to site a, for a new posting that is whole at site b. */
     private void buyFromShareOfSiteB() {
         b.setReachable(a.site, false);
@@ -161,6 +160,7 @@ class PolicyTest extends ThreeSiteFixture {
         LongStream.range(0, orderCount).forEach(_ -> site.buyLocally(++lastOrderId, 10));
     }
 
+    /** Sends one order for 10 per tick, none of which may wait, and returns the quantity filled. */
     private long buySteadily(TestSite site, int orderCount) {
         long filled = 0;
         for (int count = 0; count < orderCount; count++) {
