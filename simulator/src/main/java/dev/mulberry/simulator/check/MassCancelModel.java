@@ -225,9 +225,15 @@ final class MassCancelModel {
         return streamSends(request).limit(1).anyMatch(send -> precedesMassCancel(request, send, massCancelId));
     }
 
-    /** Like {@link #precedesInSession}, for a resend from a later session too. */
+    /**
+     * Like {@link #precedesInSession}, and also if the mass cancel's session has resent, at any time, a request that an
+     * earlier session sent before it.
+     */
     boolean mayBeNamed(RequestKey request, long massCancelId) {
-        return streamSends(request).anyMatch(send -> precedesMassCancel(request, send, massCancelId));
+        long firstSequence =
+                streamSends(request).mapToLong(Send::sequence).min().orElse(Long.MAX_VALUE);
+        return streamSends(request)
+                .anyMatch(send -> precedesMassCancel(request, new Send(send.sessionId(), firstSequence), massCancelId));
     }
 
     private boolean precedesMassCancel(RequestKey request, Send send, long massCancelId) {

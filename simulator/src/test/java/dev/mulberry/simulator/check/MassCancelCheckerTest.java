@@ -167,6 +167,25 @@ class MassCancelCheckerTest {
         logCancel(POSTING_ID + 1);
     }
 
+    @Test
+    void massCancelMayNameAnEarlierSessionsRequestOnlyOnceItsOwnSessionHasResentIt() {
+        Post post = Post.offer(POSTING_ID, BOND, 100, 10);
+        checker.recordSend(DEALER, post, SESSION - 1);
+        logMassCancel(SITE_A, POSTING_ID + 1, SESSION, SESSION);
+        assertThatThrownBy(() -> logCancel(POSTING_ID + 1)).hasMessageContaining("is outside of its scope");
+
+        checker.recordSend(DEALER, post, SESSION);
+        logCancel(POSTING_ID + 1);
+    }
+
+    @Test
+    void massCancelMustNotNameALowerIdThatWasFirstSentAfterIt() {
+        logMassCancel(SITE_A, POSTING_ID + 1, SESSION, SESSION);
+        checker.recordSend(DEALER, Post.offer(POSTING_ID, BOND, 100, 10), SESSION);
+
+        assertThatThrownBy(() -> logCancel(POSTING_ID + 1)).hasMessageContaining("is outside of its scope");
+    }
+
     private CommittedEvent logMassCancel(int site, long id, long sessionId, long senderId) {
         checker.recordSend(DEALER, new MassCancel(id, BOND), sessionId);
         return commitEvent(
