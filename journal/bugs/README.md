@@ -70,6 +70,7 @@
 - [A batch was lost after `get` timed out](clients/batch-lost-after-timeout.md)
 - [A book image was older than a report before it](clients/book-older-than-report.md)
 - [Cancelled book subscriptions counted against the limit](clients/book-subscription-leak.md)
+- [A session was not told of the bust that survived](clients/bust-lost-with-its-site.md)
 - [Closing a session silently ended the repeat of a cancel](clients/close-abandons-cancel-repeat.md)
 - [A session that connected while a shard was down missed its reports](clients/connect-without-a-shard.md)
 - [A gateway that was cut off from one leader refused its orders](clients/gateway-cut-from-one-leader.md)

@@ -13,7 +13,9 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +48,7 @@ final class FixGatewayProcess implements AutoCloseable {
         NodeConfiguration node = cluster.nodes().getFirst();
         List<String> arguments = List.of(
                 "fix",
-                "--config=" + cluster.file(),
+                "--config=" + prepareClusterFile(),
                 "--site=" + Protocol.formatSite(site),
                 "--port=0",
                 "--certificate=" + cluster.getCertificateFile(node),
@@ -63,6 +65,17 @@ final class FixGatewayProcess implements AutoCloseable {
             throw new IOException("the FIX gateway did not start; see " + logFile);
         }
         port = Integer.parseInt(announcement.substring(announcement.lastIndexOf(':') + 1));
+    }
+
+    /** Release 0.6.0 refuses the key runtime_directory, which a local cluster sets and a gateway does not use. */
+    private Path prepareClusterFile() throws IOException {
+        if (classPath.equals(JavaCommand.getCurrentClassPath())) {
+            return cluster.file();
+        }
+        List<String> lines = new ArrayList<>(Files.readAllLines(cluster.file()));
+        return lines.removeIf(line -> line.startsWith("runtime_directory"))
+                ? Files.write(cluster.file().resolveSibling("previous-gateway.toml"), lines)
+                : cluster.file();
     }
 
     synchronized Socket openSocket() throws IOException {

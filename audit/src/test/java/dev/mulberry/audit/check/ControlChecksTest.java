@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.audit.record.Controls.Bust;
 import dev.mulberry.audit.record.Controls.Restriction.Cause;
+import dev.mulberry.audit.record.Observation;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.TradeStatus;
 import java.util.List;
@@ -102,6 +103,19 @@ class ControlChecksTest extends CheckFixture {
         controls.addBust("Wrong price", 2);
 
         assertThat(builder.findViolatedRules()).containsExactly(Rule.BUST_IS_REPORTED);
+    }
+
+    @Test
+    void acceptsOnlyVoidBustIfSessionRestartedBeforeCutOff() {
+        controls.addBust("Wrong price", 0);
+        controls.addVoidNotice();
+        List<Observation> traderLog = builder.trader.observations();
+        traderLog.add(new Observation.HistoryLost(builder.cutOffs.getFirst()));
+        traderLog.add(new Observation.Restarted());
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.BUST_IS_REPORTED);
+
+        traderLog.add(traderLog.size() - 2, new Observation.Restarted());
+        assertThat(builder.findViolatedRules()).isEmpty();
     }
 
     @Test

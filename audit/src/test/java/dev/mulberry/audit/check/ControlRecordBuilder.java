@@ -119,21 +119,7 @@ final class ControlRecordBuilder {
         HistoryEvent event = builder.history.getLast();
         builder.history.add(copyEvent(event, bustId, ++builder.nowNanos, "FILL_BUSTED", null));
         setRecordedFields(null, fill.eventId().toString(), loggedReason);
-        FillBust bust = new FillBust(
-                bustId,
-                builder.nowNanos,
-                fill.eventId(),
-                fill.timestamp(),
-                false,
-                fill.accountId(),
-                BOND.id(),
-                fill.requestId(),
-                Side.BUY,
-                PRICE,
-                fill.quantity(),
-                fill.counterpartyAccountId(),
-                fill.counterpartyRequestId(),
-                loggedReason);
+        FillBust bust = createNotice(bustId);
         builder.dealer.observations().add(new Observation.Busted(bust.toCounterpartyView()));
         for (int index = 0; index < traderReportCount; index++) {
             builder.trader.observations().add(new Observation.Busted(bust));
@@ -159,6 +145,32 @@ final class ControlRecordBuilder {
                         /* bustId= */ null))
                 .toList();
         controls.tradeReads().add(new TradeRead(SITE_A, BOND, builder.nowNanos, trades));
+    }
+
+    /** Tells the trader of a bust that is lost with site c. */
+    void addVoidNotice() {
+        builder.cutOffs.add(new EventId(0, CheckFixture.SITE_C, 0));
+        builder.trader
+                .observations()
+                .add(new Observation.Busted(createNotice(builder.allocateEventId(CheckFixture.SITE_C))));
+    }
+
+    private FillBust createNotice(EventId bustId) {
+        return new FillBust(
+                bustId,
+                builder.nowNanos,
+                fill.eventId(),
+                fill.timestamp(),
+                false,
+                fill.accountId(),
+                BOND.id(),
+                fill.requestId(),
+                Side.BUY,
+                PRICE,
+                fill.quantity(),
+                fill.counterpartyAccountId(),
+                fill.counterpartyRequestId(),
+                "Wrong price");
     }
 
     private void setRecordedFields(@Nullable String clientOrderId, @Nullable String fillId, @Nullable String note) {

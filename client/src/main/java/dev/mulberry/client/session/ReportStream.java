@@ -13,7 +13,9 @@ import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.StreamPositionsDecoder;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -23,8 +25,11 @@ final class ReportStream {
     private final ConfirmationDecoder confirmation;
     private final StreamPositionsDecoder positions = new StreamPositionsDecoder();
 
-    /** The bust that the listener has been told of, by fill id. */
-    private final Map<EventId, EventId> bustIdsByFill = new HashMap<>();
+    /**
+     * Each site's bust of a fill. The listener has been told of the first, and the next replaces one that is lost with
+     * its site.
+     */
+    private final Map<EventId, List<FillBust>> bustsByFillId = new LinkedHashMap<>();
 
     private final Cursors cursors;
     private final PendingRequests requests;
@@ -90,7 +95,9 @@ final class ReportStream {
         if (!cursors.isDelivered(id.shard(), id.origin(), id.position())) {
             cursors.completeEvent(id.shard(), id.origin(), id.position());
             cursors.advanceSeen(id.shard(), id.origin(), id.position());
-            if (bustIdsByFill.putIfAbsent(bust.fillId(), id) == null) {
+            List<FillBust> busts = bustsByFillId.computeIfAbsent(bust.fillId(), fillId -> new ArrayList<>(1));
+            busts.add(bust);
+            if (busts.size() == 1) {
                 listener.onFillBusted(bust);
             }
         }
@@ -116,13 +123,22 @@ final class ReportStream {
         cursors.truncateLog(closed.shard(), closed.origin(), closed.lastPosition());
         confirmThrough(closed.shard(), closed.origin(), closed.lastPosition());
         EventId lastSurvivor = new EventId(closed.shard(), closed.origin(), closed.lastPosition());
-        bustIdsByFill
-                .values()
-                .removeIf(id -> id.shard() == closed.shard()
-                        && id.origin() == closed.origin()
-                        && id.position() > closed.lastPosition());
         listener.onHistoryLost(lastSurvivor);
+        replaceLostBusts(lastSurvivor);
         requests.getRecovery().onLogClosed(lastSurvivor);
+    }
+
+    private void replaceLostBusts(EventId lastSurvivor) {
+        for (List<FillBust> busts : bustsByFillId.values()) {
+            FillBust reportedBust = busts.get(0);
+            busts.removeIf(bust -> bust.eventId().shard() == lastSurvivor.shard()
+                    && bust.eventId().origin() == lastSurvivor.origin()
+                    && bust.eventId().position() > lastSurvivor.position());
+            if (!busts.isEmpty() && !busts.get(0).equals(reportedBust)) {
+                listener.onFillBusted(busts.get(0));
+            }
+        }
+        bustsByFillId.values().removeIf(List::isEmpty);
     }
 
     /** Records the current report and returns whether the listener has yet to see it. */

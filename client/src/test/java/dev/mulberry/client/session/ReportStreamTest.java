@@ -7,10 +7,13 @@ import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.Cursor;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Report;
+import dev.mulberry.protocol.BooleanType;
 import dev.mulberry.protocol.ConfirmationEncoder;
+import dev.mulberry.protocol.FillBustedEncoder;
 import dev.mulberry.protocol.LogClosedEncoder;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.ReportType;
+import dev.mulberry.protocol.Side;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -187,6 +190,27 @@ class ReportStreamTest extends SessionFixture {
         assertEvents("FILL 1", "confirmed a0-1-8", "lost after a0-1-8", "FILL 2");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "0, 9, 'busted by a0-1-10;lost after a0-1-9;busted by b0-1-20'",
+        "0, 10, 'busted by a0-1-10;lost after a0-1-10'",
+        "1, 19, 'busted by a0-1-10;lost after b0-1-19'"
+    })
+    void anotherSitesBustIsReportedOnlyIfTheReportedOneIsLost(short lostOrigin, long lastPosition, String expected) {
+        sendBust(0, 10);
+        sendBust(1, 20);
+        sendBust(2, 30);
+        site.getActive()
+                .sendMessage(
+                        new LogClosedEncoder(),
+                        closed -> closed.shard((short) FakeSite.SHARD)
+                                .origin(lostOrigin)
+                                .lastPosition(lastPosition));
+        advanceMillis(1);
+
+        assertThat(events).filteredOn(event -> !event.startsWith("confirmed")).containsExactly(expected.split(";", -1));
+    }
+
     @Test
     void aStoredTokenContinuesTheStreamInAnotherProcess() {
         site.getActive().sendFill(1, 10);
@@ -223,5 +247,19 @@ class ReportStreamTest extends SessionFixture {
         advanceMillis(1);
         core.close();
         startSession(OPTIONS.withResumeToken(ResumeToken.parse(tokenOfLastReport)));
+    }
+
+    private void sendBust(int origin, long position) {
+        site.getActive()
+                .sendMessage(
+                        new FillBustedEncoder(),
+                        bust -> bust.shard((short) FakeSite.SHARD)
+                                .origin((short) origin)
+                                .position(position)
+                                .fillOrigin((short) 0)
+                                .fillPosition(1)
+                                .maker(BooleanType.FALSE)
+                                .side(Side.BUY)
+                                .reason("Wrong price"));
     }
 }

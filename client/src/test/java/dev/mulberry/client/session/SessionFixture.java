@@ -3,6 +3,7 @@ package dev.mulberry.client.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.FillBust;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Report;
@@ -110,6 +111,11 @@ abstract class SessionFixture implements SessionListener {
     @Override
     public void onCancelRelayed(Request cancel, int acceptingSite) {
         events.add("relayed " + cancel.requestId() + " to " + acceptingSite);
+    }
+
+    @Override
+    public void onFillBusted(FillBust bust) {
+        events.add("busted by " + bust.eventId());
     }
 
     @Override
