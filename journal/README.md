@@ -58,6 +58,7 @@ describes its own time. The [manual](../docs/README.md) describes today's produc
 | [How is a replaced key refused?](decisions/replaced-keys.md) | By a list of revoked keys | Yes |
 | [How is a cluster upgraded?](decisions/upgrades.md) | Site by site, with named state and negotiated rules | From the previous release only |
 | [Which releases can run beside this one?](decisions/one-previous-release.md) | Only the previous one. Older rules only replay stored data | Yes |
+| [What comes from libraries, and what is generated?](decisions/code-layout.md) | The log, key parsing, SBE lengths and comment wrapping | Yes |
 | [How are replicas kept apart?](decisions/zones.md) | By `zone` first and load second, with single-voter changes | Yes |
 | [Where do replicas and leaders go?](decisions/placement.md) | The control leader surveys, plans a few steps and stores nothing | Yes |
 | [How is a dead node noticed?](decisions/failure-detection.md) | By 85 ms of silence, or by sockets that close before a killed process has freed its memory | Yes |
