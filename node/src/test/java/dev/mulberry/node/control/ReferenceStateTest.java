@@ -192,7 +192,7 @@ class ReferenceStateTest {
     }
 
     private static String describeRestrictions(ReferenceData data) {
-        return "halted=%s closes=%d/%d disabled=%s due=%s watermarks=%d"
+        return "halted=%s closes=%d/%d disabled=%s due=%s cutoffs=%d"
                 .formatted(
                         data.isVenueHalted(),
                         data.getCloseCount(),
