@@ -11,3 +11,6 @@ cancels, lots, unequal links and orders that follow each other at once. With its
 
 **Tests.** `WholeFillTest.blockThatQueuesAfterAPeersBurstGetsOneFill`, `cancelEndsOnlyTheClaimOfItsOwnOrderAmongEqualQuantities` and
 `restingOrderTakesNoLocalShareThatOneBookWouldNotGiveIt`, and `CentralBookPropertyTest`.
+
+**After the fixes,** none of 236,985 orders that waited and filled differed, in 20,000 new seeds from 7,000,000. The engine's CPU time on `open` is unchanged: `CommandLogBenchmark`
+ran both builds on one CPU, three times, and their last two of five rounds differed by −1.3 to +0.9%.
