@@ -263,6 +263,7 @@
 - [A close or disable that is given without reference time can be misdated](operator-changes/close-without-reference-time.md)
 - [A disabled operator kept its rights](operator-changes/disabled-operator.md)
 - [Events overtook the operator's changes that preceded them](operator-changes/events-overtake-operator-changes.md)
+- [A stalled shard filled after the scheduled close](operator-changes/fill-after-scheduled-close.md)
 - [A halt succeeded while a shard kept filling](operator-changes/halt-succeeds-while-shard-trades.md)
 - [A halt left no event at a site that could not log events](operator-changes/halt-without-an-event.md)
 - [A missed close or disable never ran at a site that had given its own](operator-changes/missed-change-with-equal-number.md)

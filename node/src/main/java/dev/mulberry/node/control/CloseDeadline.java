@@ -17,6 +17,7 @@ final class CloseDeadline {
     private final ClockGuard clock;
     private @Nullable ScheduleState checkedState;
     private long closeNanos;
+    private long monotonicCloseNanos = Loop.NO_DEADLINE;
     private long nextCheckNanos = Loop.NO_DEADLINE;
     private boolean passed;
 
@@ -30,6 +31,7 @@ final class CloseDeadline {
         if (state != checkedState) {
             checkedState = state;
             passed = false;
+            monotonicCloseNanos = Loop.NO_DEADLINE;
             nextCheckNanos = state == null ? Loop.NO_DEADLINE : nowNanos;
             if (state != null) {
                 closeNanos = ScheduleChanges.toNanos(state.schedule().findNextClose(state.throughTime()));
@@ -38,10 +40,15 @@ final class CloseDeadline {
         if (nowNanos >= nextCheckNanos) {
             long referenceNanos = clock.readReferenceNanos();
             passed = referenceNanos == HybridTimestamp.UNSTAMPED || referenceNanos >= closeNanos;
-            nextCheckNanos = nowNanos
-                    + (passed ? CHECK_INTERVAL_NANOS : Math.min(CHECK_INTERVAL_NANOS, closeNanos - referenceNanos));
+            monotonicCloseNanos = passed ? Loop.NO_DEADLINE : nowNanos + (closeNanos - referenceNanos);
+            nextCheckNanos = Math.min(nowNanos + CHECK_INTERVAL_NANOS, monotonicCloseNanos);
         }
         return passed;
+    }
+
+    /** Returns the monotonic time of the next close, as of the last {@link #hasPassed} that returned false. */
+    long getMonotonicCloseNanos() {
+        return monotonicCloseNanos;
     }
 
     /** Returns the monotonic time at which {@link #hasPassed} must be called again. */

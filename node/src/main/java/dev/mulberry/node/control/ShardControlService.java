@@ -91,6 +91,7 @@ final class ShardControlService implements ShardService {
         proposedCloseCount = 0;
         proposedPostingCloseCount = 0;
         proposedInstrumentsVersion = 0;
+        shard.setTradingEnd(Loop.NO_DEADLINE);
         counterparties.forgetProposals();
         quoteProtections.forgetProposals();
         appliedVersionConsumer.accept(ReferencePublisher.NOT_LEADER);
@@ -140,6 +141,7 @@ final class ShardControlService implements ShardService {
         } else if (awaitingControlState && hasControlState(data, isLeaseExpired)) {
             setAwaitingControlState(false);
         }
+        updateTradingEnd(phase);
         long deadlineNanos = Math.min(quoteProtections.proposeTriggers(nowNanos), closeDeadline.getNextCheckNanos());
         // A common grid lets all shards of a loop share one wake-up.
         return Math.min(Loop.computeNextTick(nowNanos, CHECK_INTERVAL_NANOS), deadlineNanos);
@@ -155,6 +157,15 @@ final class ShardControlService implements ShardService {
                 : isLeaseExpired
                         && engine.getControls().isHalted(Protocol.ALL_INSTRUMENTS)
                         && !engine.getControls().isPreOpen();
+    }
+
+    /** Keeps the time of a close until the engine has halted, because the loop can stall across it at any point. */
+    private void updateTradingEnd(TradingPhase phase) {
+        if (phase == TradingPhase.OPEN) {
+            shard.setTradingEnd(closeDeadline.getMonotonicCloseNanos());
+        } else if (shard.getEngine().getControls().isHalted(Protocol.ALL_INSTRUMENTS)) {
+            shard.setTradingEnd(Loop.NO_DEADLINE);
+        }
     }
 
     private void setAwaitingControlState(boolean awaiting) {

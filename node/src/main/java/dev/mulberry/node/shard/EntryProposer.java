@@ -63,6 +63,7 @@ final class EntryProposer {
     private EntryWriter entry = new EntryWriter();
     private boolean originLogVerified;
     private boolean awaitingControlState;
+    private long tradingEndNanos = Loop.NO_DEADLINE;
     private IntSupplier deferredCancelCount = () -> 0;
     private boolean hasStampedEntry;
     private final LongUnaryOperator[] silenceSourcesBySite = new LongUnaryOperator[NodeId.MAX_SITE_COUNT];
@@ -200,6 +201,10 @@ final class EntryProposer {
         this.awaitingControlState = awaitingControlState;
     }
 
+    void setTradingEnd(long monotonicNanos) {
+        tradingEndNanos = monotonicNanos;
+    }
+
     boolean canStamp() {
         return !awaitingControlState && clockGuard.mayStamp();
     }
@@ -234,7 +239,10 @@ final class EntryProposer {
         long wallNanos = clockGuard.readCheckedWallNanos();
         long nowNanos = timeSource.getMonotonicNanos();
         lastProposedShardTimeNanos = nowNanos + shardTimeOffsetNanos;
-        writer.writeHeader(wallNanos, lastProposedShardTimeNanos, originLogVerified && !awaitingControlState);
+        writer.writeHeader(
+                wallNanos,
+                lastProposedShardTimeNanos,
+                originLogVerified && !awaitingControlState && nowNanos < tradingEndNanos);
         TimeEstimate reference = clockGuard.getReferenceEstimate();
         long rawNanos = timeSource.getRawMonotonicNanos();
         if (reference != null && wallNanos != HybridTimestamp.UNSTAMPED) {

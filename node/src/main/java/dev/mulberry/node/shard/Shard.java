@@ -75,6 +75,9 @@ public interface Shard {
     /** Sets whether the engine may lack a halt that is in force. While it may, this replica's entries log no event. */
     void setAwaitingControlState(boolean awaiting);
 
+    /** Sets the monotonic time from which this replica's entries log no event, or {@code Loop.NO_DEADLINE}. */
+    void setTradingEnd(long monotonicNanos);
+
     /**
      * Sets, for this leadership, the function from monotonic time to the nanoseconds since the last contact with
      * {@code site}. Each entry carries its result.

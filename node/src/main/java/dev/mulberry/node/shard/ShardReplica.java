@@ -356,6 +356,11 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     }
 
     @Override
+    public void setTradingEnd(long monotonicNanos) {
+        proposer.setTradingEnd(monotonicNanos);
+    }
+
+    @Override
     public void setSilenceSource(int site, LongUnaryOperator source) {
         proposer.setSilenceSource(site, source);
     }

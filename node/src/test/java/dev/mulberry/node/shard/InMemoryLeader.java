@@ -51,6 +51,9 @@ public abstract class InMemoryLeader implements Shard, EngineListener {
     public void setAwaitingControlState(boolean awaiting) {}
 
     @Override
+    public void setTradingEnd(long monotonicNanos) {}
+
+    @Override
     public final ShardEngine getEngine() {
         return engine;
     }

@@ -292,7 +292,7 @@ final class NodeProcess implements NodeRuntime {
                         .toList());
     }
 
-    private List<SimulatedLoop> getLoops(LoopRole role) {
+    List<SimulatedLoop> getLoops(LoopRole role) {
         return Objects.requireNonNull(loopsByRole.get(role));
     }
 

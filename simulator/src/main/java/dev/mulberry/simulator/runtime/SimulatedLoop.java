@@ -37,6 +37,7 @@ final class SimulatedLoop implements LoopContext, Transport {
     private @Nullable SimulatedLogWriter logWriter;
     private boolean isWakePending;
     private boolean isInputDeferred;
+    private boolean isPaused;
     private long deadlineNanos = Loop.NO_DEADLINE;
     /** The time of the scheduled timer. A later deadline reuses it, which keeps the event queue short. */
     private long timerNanos = Loop.NO_DEADLINE;
@@ -136,8 +137,16 @@ final class SimulatedLoop implements LoopContext, Transport {
         return loop;
     }
 
+    void setPaused(boolean paused) {
+        isPaused = paused;
+        wake();
+    }
+
     private void runIteration() {
         isWakePending = false;
+        if (isPaused) {
+            return;
+        }
         isInputDeferred = false;
         for (int count = inputs.size(); count > 0; count--) {
             inputs.remove().run();

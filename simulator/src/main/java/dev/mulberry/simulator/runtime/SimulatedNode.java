@@ -12,6 +12,7 @@ import dev.mulberry.node.recovery.SiteIdentity;
 import dev.mulberry.node.replica.ReplicaHost;
 import dev.mulberry.node.replica.ReplicaStatus;
 import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.LoopRole;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.node.runtime.Topology;
@@ -299,6 +300,14 @@ public final class SimulatedNode {
     public Fault pause() {
         setPaused(true);
         return () -> setPaused(false);
+    }
+
+    /** Freezes the shard loops, as a host without idle CPUs can, while the process's other threads run. */
+    public Fault pauseShardLoops() {
+        List<SimulatedLoop> loops =
+                Objects.requireNonNull(process, () -> this + " is not running").getLoops(LoopRole.SHARD);
+        loops.forEach(loop -> loop.setPaused(true));
+        return () -> loops.forEach(loop -> loop.setPaused(false));
     }
 
     /** Blocks every disk access of the running process. */

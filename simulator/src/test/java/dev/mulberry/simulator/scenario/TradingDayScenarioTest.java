@@ -26,6 +26,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The pre-open and the schedule, at sites that are partitioned, down or without a control leader. */
 class TradingDayScenarioTest extends OperatorScenario {
@@ -69,8 +71,10 @@ class TradingDayScenarioTest extends OperatorScenario {
         runCommand("b", "resume", "");
     }
 
-    @Test
-    void orderThatArrivesDuringAPauseAcrossTheCloseDoesNotFill() {
+    /** If only the shard loops pause, the node has committed the close when they resume. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void orderThatArrivesDuringAPauseAcrossTheCloseDoesNotFill(boolean pausesOnlyShardLoops) {
         startCluster();
         postOffer(connectDealer("c"), 90);
         // Some of them are connected to other nodes than the leader.
@@ -78,7 +82,9 @@ class TradingDayScenarioTest extends OperatorScenario {
                 List.of(connectTrader("c"), connectTrader("c"), connectTrader("c"), connectTrader("c"));
         ShortNight night = loadNight(2, 5, 0);
         runUntilMillisAfter(night.closeTime(), -30);
-        var pause = awaitLeader("c").pause();
+        var pause = pausesOnlyShardLoops
+                ? awaitLeader("c").pauseShardLoops()
+                : awaitLeader("c").pause();
         List<TrackedRequest<Order>> orders =
                 traders.stream().map(trader -> trader.buy(1)).toList();
         runUntilMillisAfter(night.closeTime(), 60);
