@@ -15,6 +15,8 @@
  * check pass: -DL0=6 -DL1=4 -DL2=4 -DTRANSFERS=3
  * check pass: -DL0=3 -DL1=2 -DL2=2 -DTRANSFERS=1 -DDAYS=2
  * check pass: -DL0=3 -DL1=3 -DL2=3 -DTRANSFERS=2 -DDAYS=2 -DSITE_LOSS
+ * check pass: -DL0=6 -DL1=3 -DL2=3 -DTRANSFERS=2 -DSITE_LOSS
+ * check fail: -DL0=6 -DL1=3 -DL2=3 -DTRANSFERS=2 -DSITE_LOSS -DREPLACEMENT_SETTLES
  * check fail: -DL0=4 -DL1=2 -DL2=3 -DTRANSFERS=2 -DNO_WITHHOLDING
  * check fail: -DL0=4 -DL1=2 -DL2=3 -DTRANSFERS=2 -DSHARD_KEEPS_OLD_GRANT
  * check fail: -DL0=4 -DL1=2 -DL2=3 -DTRANSFERS=2 -DSHARD_ACCEPTS_UNCOVERED_GRANT
@@ -39,11 +41,18 @@
 #define SHARE(p) (sharing[p] == 0 -> 0 : (LIMIT(version[p]) + (p)) / sharing[p])
 #define LINK(d, from, to) ((d) * 16 + (from) * 4 + (to))
 
+/* A replacement without a share cannot settle for its predecessor, and withholds for it. */
+#ifdef REPLACEMENT_SETTLES
+#define SETTLES(p) true
+#else
+#define SETTLES(p) (sharing[p] != 0)
+#endif
+
 #ifdef NO_WITHHOLDING
 #define WITHHELD(p) 0
 #else
 #define WITHHELD_FOR(p, q) ((q) == LOST && sharing[p] == 2 -> 0 : (MAX(0, REDUCTIONS(p) - settled[(p) * 3 + (q)]) + 1) / 2)
-#define WITHHELD(p) (WITHHELD_FOR(p, ((p) + 1) % 3) + WITHHELD_FOR(p, ((p) + 2) % 3))
+#define WITHHELD(p) (WITHHELD_FOR(p, ((p) + 1) % 3) + WITHHELD_FOR(p, ((p) + 2) % 3) + (SETTLES(p) -> 0 : WITHHELD_FOR(p, p)))
 #endif
 
 #define AVAILABLE(h) ((h) == SHARD -> balance[h] : balance[h] - WITHHELD(h))
@@ -81,7 +90,7 @@ inline updateSettlement(p) {
 #ifdef SETTLES_WITH_DEBT
     settled[p * 4] = REDUCTIONS(p);
 #else
-    settled[p * 4] = (balance[p] >= 0 -> REDUCTIONS(p) : settled[p * 4]);
+    settled[p * 4] = (SETTLES(p) && balance[p] >= 0 -> REDUCTIONS(p) : settled[p * 4]);
 #endif
     covered = (p == 0 && balance[0] >= WITHHELD(0) -> REDUCTIONS(0) : covered)
 }
@@ -204,6 +213,7 @@ proctype SiteLoss() {
         index = 0;
         settled[LOST * 3] = 0;
         settled[LOST * 3 + 1] = 0;
+        settled[LOST * 4] = MAX(settled[LOST], settled[3 + LOST]);
 #ifndef REPLACEMENT_TAKES_SHARE
         sharing[LOST] = 0;
 #endif

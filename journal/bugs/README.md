@@ -321,6 +321,7 @@
 - [A replacement site closed the venue as it joined](sites/replacement-closes-venue.md)
 - [A replacement inherited its predecessor's drained and removed nodes](sites/replacement-inherits-node-states.md)
 - [A replacement's nodes reported ready during its join](sites/replacement-is-ready-during-its-join.md)
+- [A firm exceeded its daily value limit after a site's replacement](sites/replacement-settles-predecessors-debt.md)
 - [A replacement site gave up archived history that the survivors had](sites/replacement-skipped-hung-archive.md)
 - [A replacement traded before it had imported the history](sites/replacement-trades-before-its-import.md)
 - [A site that restarted while one link was cut took only cancels](sites/restart-during-link-cut.md)

@@ -355,5 +355,6 @@
     <field name="reductionTotal" id="14" type="int64"/>
     <field name="settledTotal" id="15" type="int64"/>
     <field name="coveredTotal" id="16" type="int64"/>
+    <field name="recipientSettledTotal" id="17" type="int64" description="Tells a replacement what its predecessor had settled"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -240,18 +240,20 @@ public final class Allowances {
 
     /**
      * A peer's share is at most half of the limit, so its debt is at most half of the reductions that it has not
-     * settled.
+     * settled. A replacement without a share cannot settle for its predecessor, and withholds for it as for a peer.
      */
     private void updateSettlement(int firmId) {
+        int sharingSites = table.getInt(firmId, SHARING_SITES);
+        boolean hasShare = Sites.contains(sharingSites, localSite);
         long reductionTotal = getReductionTotal(firmId);
         long withheld = 0;
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            if (site != localSite && Sites.contains(table.getInt(firmId, SHARING_SITES), site)) {
+            if (site == localSite ? !hasShare : Sites.contains(sharingSites, site)) {
                 withheld += Math.ceilDiv(Math.max(0, reductionTotal - getSettledTotal(firmId, site)), 2);
             }
         }
         table.set(firmId, WITHHELD, withheld);
-        if (getBalance(firmId) >= 0) {
+        if (hasShare && getBalance(firmId) >= 0) {
             table.set(firmId, SETTLED_TOTALS + localSite, reductionTotal);
         }
         if (getBalance(firmId) >= withheld) {

@@ -25,6 +25,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The firm Fund has a limit of 900 and a trader at each site. A unit costs 1, and shard 1 of three is the firm's pool.
@@ -232,6 +234,37 @@ class DailyLimitScenarioTest extends Scenario {
                 .isZero();
         assertThat(awaitFilledQuantity(sendBuyWithLongWait(traderB, survivingValue)))
                 .isEqualTo(survivingValue);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "c"})
+    void replacementDoesNotSettleTheDebtOfItsPredecessor(String tradingSite) {
+        setLimit(1_800);
+        setLimit(900);
+        runForMillis(1_500);
+        Fault allowanceCut = dropMessages(
+                Links.around("c").and(message -> message.getSchemaId() == AllowanceMessageDecoder.SCHEMA_ID));
+        runForMillis(200);
+        long usedValue = readFirm().usageBySite().get("c").available();
+        assertThat(usedValue).isBetween(100L, 400L);
+        assertThat(buy(traderC, usedValue)).isEqualTo(usedValue);
+        runForMillis(500);
+        destroySite("c");
+        allowanceCut.heal();
+        simulation.awaitResult(simulation.getOperator("a").retireSite("c"));
+        // The lost site has used all that it held, so this leaves it a debt of 100, for which the others withhold 150.
+        setLimit(600);
+        runCommand("a", "site.join", "c");
+        simulation.replaceSite("c");
+        simulation.awaitReadiness();
+        traderB.moveToSite(tradingSite, MovePolicy.REQUIRE_SEEN_HISTORY);
+        runForMillis(3_000);
+
+        assertThat(awaitFilledQuantity(sendBuyWithLongWait(traderB, 601 - usedValue)))
+                .isZero();
+        runForMillis(500);
+        assertThat(awaitFilledQuantity(sendBuyWithLongWait(traderB, 500 - usedValue)))
+                .isEqualTo(500 - usedValue);
     }
 
     @Test

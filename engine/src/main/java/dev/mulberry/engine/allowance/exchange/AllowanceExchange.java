@@ -121,6 +121,7 @@ public final class AllowanceExchange {
         }
         if (site != localSite) {
             allowances.raiseSettledTotal(firmId, site, command.settledTotal());
+            allowances.raiseSettledTotal(firmId, localSite, command.recipientSettledTotal());
         }
         if (command.isRequest() != 0) {
             long inFlight = links.getSent(link) - command.receivedTotal();
@@ -335,7 +336,8 @@ public final class AllowanceExchange {
                 .waitingValue(waitingValue)
                 .reductionTotal(allowances.getReductionTotal(firmId))
                 .settledTotal(allowances.getSettledTotal(firmId, localSite))
-                .coveredTotal(allowances.getCoveredTotal(firmId));
+                .coveredTotal(allowances.getCoveredTotal(firmId))
+                .recipientSettledTotal(allowances.getSettledTotal(firmId, links.getSite(link)));
         listener.onAllowanceMessage(links.getSite(link), links.getShardId(link), buffer);
     }
 }
