@@ -106,6 +106,7 @@
 - [A sorted list of symbols lost the rows above its header](commands/csv-symbols-above-header.md)
 - [Damaged identifiers and rounded tick sizes loaded](commands/damaged-identifiers-became-instruments.md)
 - [`--date` selected a UTC day at a venue with another time zone](commands/date-ignored-the-schedules-zone.md)
+- [`mulberry explain` blamed quota for every wait](commands/explain-guesses-cause-of-wait.md)
 - [An export lacked events that were archived while it ran](commands/export-overtaken-by-retention.md)
 - [A pipe to head, and the audit of a trader's export, raised false alarms](commands/false-alarms-of-pipes-and-audits.md)
 - [Three outputs that contradicted another](commands/figures-that-contradicted-each-other.md)
@@ -113,6 +114,7 @@
 - [A follower truncated an ordinary export](commands/follower-truncated-export.md)
 - [A firm's name could put a formula into a trade export](commands/formula-after-semicolon-in-firm.md)
 - [Commands resolved host names once](commands/host-names-resolved-once.md)
+- [An interrupted `mulberry probe` left its logs](commands/interrupted-probe-leaves-its-logs.md)
 - [`accounts load` set limits on the account `operator`](commands/load-limits-initial-operator.md)
 - [Two local clusters could pick the same ports](commands/local-clusters-pick-one-port.md)
 - [Numbers, headers, prices and dates in their usual forms were refused](commands/ordinary-input-was-refused.md)

@@ -128,7 +128,7 @@ final class Timeline {
                                 remainder,
                                 explainPrice(fields, site, firstEvent));
             case "FILL_BUSTED" -> describeBust(fields);
-            case "ORDER_QUEUED" -> remainder + " waits at " + site + " for quota." + describeBestPrice(fields, site);
+            case "ORDER_QUEUED" -> remainder + " waits at " + site + "." + describeBestPrice(fields, site);
             case "ORDER_RESTING" -> remainder + " rests at " + site + "." + describeBestPrice(fields, site);
             case "ORDER_EXPIRED" ->
                 remainder + " expired: " + describeReason(fields) + "." + describeBestPrice(fields, site);

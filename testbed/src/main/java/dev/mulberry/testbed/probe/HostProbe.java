@@ -75,6 +75,8 @@ public final class HostProbe {
     /** Writes nine temporary logs in {@code parentDirectory}, and deletes them. Call once. */
     public ProbeResult measureHost(Path parentDirectory) throws IOException, InterruptedException {
         Path directory = Files.createTempDirectory(Files.createDirectories(parentDirectory), "probe");
+        // A signal skips the finally block.
+        directory.toFile().deleteOnExit();
         try (ExecutorService executor = Executors.newCachedThreadPool()) {
             FileSystem fileSystem = new LocalFileSystem(directory);
             List<Callable<IntervalLog>> tasks = new ArrayList<>();
@@ -83,7 +85,9 @@ public final class HostProbe {
                 tasks.add(() -> runLoop(ownCpus));
             }
             for (int index = 0; index < LOG_COUNT; index++) {
-                String name = createFile(fileSystem, "log-" + index);
+                String name = "log-" + index;
+                directory.resolve(name).toFile().deleteOnExit();
+                createFile(fileSystem, name);
                 tasks.add(() -> writeLog(fileSystem, name));
             }
             List<IntervalLog> logs = new ArrayList<>();
@@ -103,7 +107,7 @@ public final class HostProbe {
     }
 
     /** Allocates the blocks, so that the measured writes change no metadata. */
-    private String createFile(FileSystem fileSystem, String name) throws IOException {
+    private void createFile(FileSystem fileSystem, String name) throws IOException {
         try (StorageFile file = fileSystem.open(name, FileSystem.OpenMode.DIRECT)) {
             byte[] zeros = new byte[MEBIBYTE];
             for (long position = 0; position < fileBytes; position += MEBIBYTE) {
@@ -111,7 +115,6 @@ public final class HostProbe {
             }
             file.sync();
         }
-        return name;
     }
 
     /** Returns the late wake-ups, and the gaps between two readings of the clock. */
