@@ -242,7 +242,9 @@
 - [Former members waited for ever, or formed a second group](nodes/former-members-form-second-group.md)
 - [A replacement site changed leaders throughout its import](nodes/history-backlog-moves-leader.md)
 - [A leader with a hung disk found no successor](nodes/hung-leader-without-a-successor.md)
+- [A node refused a key file with a byte order mark](nodes/key-with-byte-order-mark.md)
 - [A killed leader's last message postponed the election](nodes/late-append-postpones-election.md)
+- [A line break in a message started a line of the log](nodes/line-break-in-log-message.md)
 - [`node add` succeeded with no replicas](nodes/node-add-returns-early.md)
 - [Old disks that counted as verified](nodes/old-disks-counted-as-verified.md)
 - [Hung disks and expired certificates fired no critical alert](nodes/outage-without-critical-alert.md)

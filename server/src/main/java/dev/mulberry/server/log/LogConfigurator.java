@@ -16,7 +16,9 @@ import ch.qos.logback.core.spi.ContextAwareBase;
 public final class LogConfigurator extends ContextAwareBase implements Configurator {
     static final String APPENDER_NAME = "stderr";
 
-    private static final String PATTERN = "%d{yyyy-MM-dd'T'HH:mm:ss.SSSXXX} [%thread] %level %logger{0} - %msg%n";
+    /** Continuation lines are indented, so that text in a message cannot pass for another record. */
+    private static final String PATTERN =
+            "%d{yyyy-MM-dd'T'HH:mm:ss.SSSXXX} [%thread] %level %logger{0} - %replace(%msg){'\\R', '\n\t'}%n";
 
     @Override
     public ExecutionStatus configure(LoggerContext loggerContext) {

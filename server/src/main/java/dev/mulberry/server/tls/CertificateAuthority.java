@@ -7,6 +7,7 @@ import dev.mulberry.server.config.NodeConfiguration;
 import dev.mulberry.storage.file.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -159,7 +160,8 @@ public final class CertificateAuthority {
 
     /** Reads the private key of {@code certificate}. The key of another certificate would fail every handshake. */
     static KeyPair readKeyPair(X509Certificate certificate, Path file) {
-        try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
+        try (PEMParser parser =
+                new PEMParser(new StringReader(Files.readString(file).replace("\uFEFF", "")))) {
             if (!(parser.readObject() instanceof PrivateKeyInfo keyInfo)) {
                 throw new IOException("its first block is not an unencrypted PKCS #8 PRIVATE KEY");
             }

@@ -34,6 +34,11 @@ class KeyFileTest {
     }
 
     @Test
+    void readsAKeyWithAByteOrderMark() throws IOException {
+        assertThat(readKeyPair("\uFEFF" + keyText).getPublic()).isEqualTo(certificate.getPublicKey());
+    }
+
+    @Test
     void namesAFileThatHoldsNoKey() {
         for (String text : List.of(
                 "",
