@@ -31,6 +31,9 @@ The snapshot download had the first fault too. With a chunk that takes twice the
 A round offers the ranges in order of urgency to every source. A source that times out is left out until the next round, which asks it for another range.
 The limit of archive requests counts a peer once per round, or one that refuses quickly would use up the requests of one that is slow.
 
+An archive is read oldest first. In a biased seed, a replacement asked for its newest range after each page of the oldest, both having expired, and so got one page per two round trips.
+The newer range now counts as refused by that source for the round.
+
 ## Results
 
 `HistoryFetchScenarioTest` has these cases, with pages of 1 KiB.
@@ -40,6 +43,7 @@ The limit of archive requests counts a peer once per round, or one that refuses 
 | Pages sent but not stored after 20 s at 500 B/s, and at 2,000 B/s | 282, 548 | At most 16 |
 | A snapshot at 1,500 B/s | Not installed in 20 s | Installed |
 | A snapshot of 15 chunks from another site | One round trip per chunk | 3 round trips |
+| Requests to an archive, with two expired ranges | 35 | At most 20 |
 | Pages beyond the ranges on a healthy link | Some | 0 |
 | A replacement's nodes after the loss of its leader | A second without a page | Pages in every second |
 | Its followers, 1.5 s after the leader has the history | Gaps, also with every other change | Complete |

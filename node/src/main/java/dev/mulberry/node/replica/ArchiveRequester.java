@@ -51,6 +51,7 @@ final class ArchiveRequester {
         if (!awaitsAnswer && requestCount > REQUESTS_PER_PEER * peerCount) {
             return false;
         }
+        fetcher.onArchiveRequested(peerId, range);
         replica.sendTransferMessage(peerId, new ArchiveRequest(range));
         return true;
     }

@@ -120,6 +120,21 @@ final class HistoryFetcher {
         requestDeadlineNanos = Long.MIN_VALUE;
     }
 
+    /**
+     * Awaits {@code range} from the archive of {@code sourceId}. An archive is read oldest first, so a later range that
+     * the source has reported as expired counts as refused. Requesting it again would interrupt the archive's stream
+     * after each page.
+     */
+    void onArchiveRequested(int sourceId, HistoryRange range) {
+        if (pendingAttempt != null
+                && pendingAttempt.sourceId() == sourceId
+                && pendingAttempt.range().origin() == range.origin()
+                && pendingAttempt.range().fromIndex() > range.toIndex()) {
+            rotation.recordRefusal(pendingAttempt);
+            pendingAttempt = new Attempt(sourceId, range);
+        }
+    }
+
     void onUnavailable(int sourceId, HistoryUnavailable answer) {
         if (pendingAttempt != null && pendingAttempt.range().fromIndex() == answer.fromIndex()) {
             onRefusal(sourceId, answer.origin());

@@ -2,11 +2,13 @@ package dev.mulberry.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.node.replica.codec.ArchiveRequestDecoder;
 import dev.mulberry.node.replica.codec.SnapshotDataDecoder;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.MessageHeaders;
 import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.simulator.Simulation;
+import dev.mulberry.simulator.check.CommittedEvent;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
@@ -14,11 +16,14 @@ import dev.mulberry.simulator.runtime.Message;
 import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import dev.mulberry.storage.file.MemoryFileSystem;
+import dev.mulberry.storage.history.IndexAndHash;
+import dev.mulberry.storage.history.OriginLog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -154,6 +159,49 @@ class HistoryFetchScenarioTest extends Scenario {
         runForMillis(10 * 70);
 
         assertThat(getCounter("c1", STORED_PAGE_COUNTER)).isGreaterThan(600 + 10 * 20);
+    }
+
+    @Test
+    void archiveIsStreamedWhileAMoreUrgentRangeHasExpiredToo() {
+        startWithHistory(ClusterSettings.SHORT_RETENTION, 60);
+        SimulatedClient trader = connectTrader("a");
+        tradeUntilArchived(trader, 500);
+        Fault missingHistory = dropMessages(Message::isHistoryPage);
+        destroySite("c");
+        simulation.awaitResult(simulation.getOperator("a").retireSite("c"));
+        joinSite();
+        OriginLog log = awaitLeader("c").getShard(0).getHistory().getLog(0);
+        long lastIndex = log.getGaps().getLast().last().index();
+        CommittedEvent anchor = listEvents("a").get((int) lastIndex - 20);
+        log.splitGap(new IndexAndHash(anchor.id().position(), anchor.runningHash()));
+        tradeUntilArchived(trader, lastIndex);
+        List<Message> archiveRequests = new ArrayList<>();
+        dropMessages(Links.oneWay("c", "a b").and(message -> {
+            if (message.getSchemaId() == ArchiveRequestDecoder.SCHEMA_ID
+                    && MessageHeaders.getTemplateId(message.bytes(), 0) == ArchiveRequestDecoder.TEMPLATE_ID) {
+                archiveRequests.add(message);
+            }
+            return false;
+        }));
+
+        missingHistory.heal();
+        simulation.runUntil("the leader has the history", () -> !hasGaps(awaitLeader("c")));
+
+        assertThat(archiveRequests).hasSizeBetween(1, 20);
+    }
+
+    private void tradeUntilArchived(SimulatedClient trader, long index) {
+        while (Stream.of("a", "b")
+                .flatMap(site -> simulation.getNodes(site).stream())
+                .anyMatch(node -> node.getShard(0)
+                                .getHistory()
+                                .getLog(0)
+                                .getStartPosition()
+                                .index()
+                        < index)) {
+            fillOrders(trader, 1);
+            runForMillis(20);
+        }
     }
 
     private void replaceSiteWithSlowHistory() {
