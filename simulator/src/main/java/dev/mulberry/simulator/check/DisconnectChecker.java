@@ -121,6 +121,14 @@ final class DisconnectChecker {
         earlyCancelsByStart.put(start, cancel);
     }
 
+    /**
+     * Returns whether a site has cancelled {@code start} ahead of its withdrawal. The other sites then follow that
+     * cancel.
+     */
+    boolean isWithdrawalExpected(CommittedEvent start) {
+        return earlyCancelsByStart.containsKey(start);
+    }
+
     /** Describes a cancel of a surviving site whose expected withdrawal has not followed, if there is one. */
     Optional<String> findMissingWithdrawal() {
         return earlyCancelsByStart.entrySet().stream()

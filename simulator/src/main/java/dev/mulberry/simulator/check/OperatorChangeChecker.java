@@ -238,6 +238,7 @@ final class OperatorChangeChecker {
                         && event.get(EventField.SUSPEND_AFTER_MILLIS) > 0
                         && logs.isFromLostSite(start))
                 || (disconnects.hasSession(target.accountId()) && disconnects.isWithdrawn(start))
+                || disconnects.isWithdrawalExpected(start)
                 || start.getIndex() <= lastDisabledIndexes.getOrDefault(log, 0L)
                 || massCancels
                         .findMassCancels(modelStart)

@@ -49,7 +49,7 @@ public final class ReportChecker {
     /** By the reports that the reader's session has received. */
     private final Map<RequestKey, EventId> startIdsByRequest = new LinkedHashMap<>();
 
-    private final Set<RequestKey> endedRequests = new HashSet<>();
+    private final Map<RequestKey, CommittedEvent> endsByRequest = new HashMap<>();
     private final Set<RequestKey> cancelTargets = new HashSet<>();
 
     /** The checks that need the final logs. */
@@ -85,7 +85,7 @@ public final class ReportChecker {
                 CommittedEvent committed = logs.findEvent(report.eventId());
                 // A cancel that finds nothing can precede the arrival of its target.
                 if (committed != null && committed.event().getReason() == Reason.NONE) {
-                    findEndedRequest(committed.event()).ifPresent(endedRequests::add);
+                    findEndedRequest(committed.event()).ifPresent(key -> endsByRequest.put(key, committed));
                 }
             }
             default -> {}
@@ -94,11 +94,11 @@ public final class ReportChecker {
 
     /**
      * Returns the check of a list that is asked for now. It must hold what the session knows to be open, and nothing
-     * that it knows to have ended.
+     * that it knows to have ended, unless that end was lost with its site.
      */
     public Consumer<List<OpenRequest>> beginList(ReportFilter filter) {
         Map<RequestKey, EventId> knownStarts = new LinkedHashMap<>(startIdsByRequest);
-        Set<RequestKey> knownEnds = Set.copyOf(endedRequests);
+        Map<RequestKey, CommittedEvent> knownEnds = Map.copyOf(endsByRequest);
         return requests -> {
             Map<RequestKey, Event> starts = new HashMap<>();
             Set<RequestKey> ends = new HashSet<>();
@@ -121,7 +121,8 @@ public final class ReportChecker {
                         request,
                         filter);
                 require(request.owner().equals(describeParty(key.accountId())), "%s has a wrong owner", request);
-                require(!knownEnds.contains(key), "%s is listed after the report of its end", request);
+                CommittedEvent end = knownEnds.get(key);
+                require(end == null || !logs.mustSurvive(end), "%s is listed after the report of its end", request);
                 require(
                         start != null
                                 && start.getSide() == request.side()

@@ -64,7 +64,9 @@ class DisconnectCheckerTest {
 
     @Test
     void cancelAheadOfADeferredWithdrawalIsCaughtUntilThatIsLogged() {
+        assertThat(checker.isWithdrawalExpected(posted)).isFalse();
         checker.expectWithdrawal(commitEvent(SITE_A, createEvent(EventType.CANCEL_PENDING, DEALER)), posted);
+        assertThat(checker.isWithdrawalExpected(posted)).isTrue();
         assertThat(checker.findMissingWithdrawal()).isPresent();
 
         logWithdrawal(DEALER, 2);

@@ -106,6 +106,12 @@ class ReportCheckerTest {
         checkList(OFFER);
         recordReport(cancelled, ReportType.CANCELLED);
         assertViolation(() -> checkList(OFFER), "after the report of its end");
+
+        logs.declareSiteLost(SITE_A);
+        checkList(OFFER);
+        importEvent(SITE_B, posted);
+        importEvent(SITE_B, cancelled);
+        assertViolation(() -> checkList(OFFER), "after the report of its end");
     }
 
     @Test
