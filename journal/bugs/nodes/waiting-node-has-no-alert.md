@@ -13,4 +13,4 @@ hide the reason that `/health/ready` gives.
 
 The same server logged two lines for each HEAD request for `/health/*`, because it passed a body length to the JDK. It now sends only the headers.
 
-**Tests.** `MonitoringServerTest`, `docs/operating/alerts-test.yml`.
+**Tests.** `MonitoringServerTest`, `docs/alerts-test.yml`.

@@ -117,7 +117,7 @@ class LocalClusterTest {
     void exportsEveryMetricThatTheAlertRulesAndTheDashboardUse(@TempDir Path directory)
             throws IOException, InterruptedException {
         List<String> metricNames = Pattern.compile("mulberry_\\w+")
-                .matcher(Files.readString(Path.of("../docs/operating/alerts.yml"))
+                .matcher(Files.readString(Path.of("../docs/alerts.yml"))
                         + Files.readString(Path.of("../docs/operating/grafana-dashboard.json")))
                 .results()
                 .map(MatchResult::group)
