@@ -4,6 +4,7 @@ import dev.mulberry.cli.base.SessionCommand;
 import dev.mulberry.cli.base.Table;
 import dev.mulberry.client.Administration;
 import dev.mulberry.client.Session;
+import dev.mulberry.node.reference.Firm;
 import dev.mulberry.node.risk.FirmPage;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +40,7 @@ public final class FirmsCommand {
                     .map(FirmPage.Row::name)
                     .toList();
             if (!firmsWithDealers.isEmpty()) {
-                printNote("Note: " + FirmPage.describeUncountedPostings(firmsWithDealers) + ".");
+                printNote("Note: " + Firm.describeUncountedPostings(firmsWithDealers) + ".");
             }
             for (String site : page.siteNames()) {
                 if (page.firms().stream()

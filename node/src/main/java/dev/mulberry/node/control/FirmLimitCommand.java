@@ -5,7 +5,6 @@ import dev.mulberry.node.control.OperatorCommand.Scope;
 import dev.mulberry.node.control.codec.DefineDailyLimitsEncoder;
 import dev.mulberry.node.reference.Firm;
 import dev.mulberry.node.reference.ReferenceData;
-import dev.mulberry.node.risk.FirmPage;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Values;
@@ -33,7 +32,7 @@ final class FirmLimitCommand {
      * none.
      */
     static String describeUncountedPostings(SortedSet<String> firmNames) {
-        return firmNames.isEmpty() ? "" : "; " + FirmPage.describeUncountedPostings(firmNames);
+        return firmNames.isEmpty() ? "" : "; " + Firm.describeUncountedPostings(firmNames);
     }
 
     private static String limitFirms(List<Arguments> rows, ChangeSet changes) {

@@ -2,12 +2,10 @@ package dev.mulberry.node.risk;
 
 import dev.mulberry.node.control.ControlJson;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 
 /**
  * One result of the {@code firms.list} command.
@@ -17,8 +15,6 @@ import java.util.stream.Collectors;
  * @param firmCount the number of firms on all pages
  */
 public record FirmPage(String date, String timeZone, List<String> siteNames, int firmCount, List<Row> firms) {
-    private static final int MAX_NAMED_FIRM_COUNT = 10;
-
     /**
      * One site's part.
      *
@@ -54,15 +50,6 @@ public record FirmPage(String date, String timeZone, List<String> siteNames, int
                     ? OptionalLong.of(Math.max(0, maxDailyValue - sumUsed()))
                     : OptionalLong.empty();
         }
-    }
-
-    /** Returns the notice for the limited firms in {@code firmNames}, each of which has a dealer account. */
-    public static String describeUncountedPostings(Collection<String> firmNames) {
-        int omittedCount = firmNames.size() - MAX_NAMED_FIRM_COUNT;
-        return "the daily value limit does not count or limit the postings of the dealer accounts of "
-                + firmNames.stream().limit(MAX_NAMED_FIRM_COUNT).collect(Collectors.joining(", "))
-                + (omittedCount > 0 ? " and " + omittedCount + " more firms" : "")
-                + "; a dealer sets its own quote protection";
     }
 
     /** Returns all pages as one. {@code command} maps the command's argument to its JSON result. */
