@@ -45,6 +45,7 @@
 - [An order ran after a mass cancel whose withdrawal was refused](cancels/refused-withdrawal-let-its-target-run.md)
 - [A relayed cancel was reported as rejected](cancels/relayed-cancel-rejected.md)
 - [A repeat runs again at a site that has applied an unlogged mass cancel](cancels/repeat-of-unlogged-mass-cancel.md)
+- [An old mass cancel ended an order that its session sent after a move](cancels/repeat-without-sender-supersedes-nothing.md)
 - [A cancel's early acceptance was delivered twice](cancels/repeated-cancel-acceptance.md)
 - [A cancel that was repeated at another site never became final](cancels/repeated-cancel-never-final.md)
 - [A burst of mass cancels used up the rows for withdrawals](cancels/repeated-withdrawals-fill-pending-rows.md)

@@ -3,6 +3,7 @@ package dev.mulberry.engine;
 import static dev.mulberry.engine.CommandWriter.AGE_OF_FIRST_COPY;
 import static dev.mulberry.protocol.Protocol.ALL_INSTRUMENTS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
@@ -19,6 +20,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A mass cancel ends what each site accepted before it arrived there, and nothing that follows. */
 class MassCancelArrivalTest extends ThreeSiteFixture {
@@ -63,6 +66,24 @@ class MassCancelArrivalTest extends ThreeSiteFixture {
                 .isFalse();
         assertThat(convergeAndListPostingIds()).containsExactly(2L);
         assertThat(a.findEvents(EventType.SUSPENDED)).isEmpty();
+    }
+
+    @Test
+    void repeatSupersedesTheEarlierMassCancelOfItsSender() {
+        repeatLatestMassCancelAndPost(SENDER_ID);
+
+        assertThat(convergeAndListPostingIds()).containsExactly(1L);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a site does not record the sender of a duplicate copy",
+            withExceptions = MultipleFailuresError.class)
+    void repeatSupersedesTheEarlierMassCancelOfItsSenderAfterACopyWithoutSender() {
+        repeatLatestMassCancelAndPost(NO_SENDER);
+
+        List<Long> postingIds = convergeAndListPostingIds();
+        assertAll(() -> assertThat(postingIds).containsExactly(1L));
     }
 
     @Test
@@ -383,6 +404,21 @@ class MassCancelArrivalTest extends ThreeSiteFixture {
         cancelAll(replacement, CANCEL_ID, SENDER_ID);
 
         assertThat(convergeAndListPostingIds()).containsExactly(2L);
+    }
+
+    /**
+     * Site a accepts two mass cancels of one sender. The partitioned site c gets a copy of the second with
+     * {@code firstCopySenderId}, then the sender's own repeat, and then posting 1.
+     */
+    private void repeatLatestMassCancelAndPost(long firstCopySenderId) {
+        venue.setIsolated(c.site, true);
+        cancelAll(a, CANCEL_ID, SENDER_ID);
+        cancelAll(a, CANCEL_ID + 1, SENDER_ID);
+        for (long senderId : List.of(firstCopySenderId, SENDER_ID)) {
+            c.commit(c.commands.writeMassCancel(DEALER, CANCEL_ID + 1, ALL_INSTRUMENTS, false, 1, senderId));
+        }
+        c.offer(1, 90);
+        assertThat(c.engine.getQueries().isFillable(DEALER, 1, INSTRUMENT)).isTrue();
     }
 
     /** Returns three sites like {@link #SMALL_SITE}. */
