@@ -455,7 +455,7 @@ the peak, full disks, NTP servers, witness recovery on real processes, the upgra
 
 ## The pass on 98aa686
 
-A reviewer who wrote none of the changes after 272da2e read them, and ran the pass in [docs/internals/testing.md](../../docs/internals/testing.md#results).
+A reviewer who wrote none of the changes after 272da2e read them, and ran the pass in [the final checks](final-checks.md#all-runs).
 Nobody else has checked that reviewer's two fixes.
 
 | Changed test or checker | Verdict |
