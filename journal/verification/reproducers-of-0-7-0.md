@@ -11,7 +11,7 @@ and are not part of this repository. A model ran all 150, and one more variant o
 | 0.5.0: other broken promises | 9 | 9 | 9 | 9 |
 | 0.6.0: lost data, wrong trades and wrong answers | 14 | 14 | 14 | 14 |
 | 0.6.0: outages, refusals and misleading tools | 13 | 13 | 12 | 13 |
-| Earlier releases: floods, stalls and FIX sessions | 17 | 17 | 17 | 15; 2 not run |
+| Earlier releases: floods, stalls and FIX sessions | 17 | 17 | 17 | 17 |
 
 The columns count passes, with nine scripts adapted as below.
 
