@@ -132,6 +132,7 @@ describes its own time. The [manual](../docs/README.md) describes today's produc
 - [What a shard loop spends outside the engine](measurements/shard-loop-cpu.md)
 - [The least that a request costs in the kernel](measurements/socket-floor.md)
 - [What batches of sockets gain](measurements/socket-batches.md)
+- [Release 0.7.0 beside 0.6.0 and the baseline](measurements/release-0-7-0.md)
 - [Scaling out on VMs](measurements/scale-out.md)
 - [Where the time goes, and how much of it is the host's](measurements/where-the-time-goes.md)
 - [What the tail at the peak is made of](measurements/tail-latency.md)

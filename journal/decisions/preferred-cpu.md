@@ -21,7 +21,7 @@ The table counts the run-queue stalls among each run's 20 longest delays.
 | **Preferred** | 1, 3, 0 | 61 | 4.4, 7.2, 3.8 | 10, 16, 7 |
 | Both | 1, 0, 0 | 23 | 4.0, 5.4, 3.7 | 9, 12, 6 |
 
-So a preferred CPU alone took the stalls from 21 to 5, with no cost in the median. Each median has only 4 to 10 seconds, so the p99s are weak evidence. The stalls that remain are those in
+So the two pinned variants had 21 stalls and the two others 5, with no cost in the median. Each median has only 4 to 10 seconds, so the p99s are weak evidence. The stalls that remain are those in
 which the shared CPUs were busy too, or the host had taken the virtual CPU; the two were not told apart.
 
 **Wrong guesses.**

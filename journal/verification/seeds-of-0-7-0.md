@@ -47,3 +47,13 @@ A fix shifts the random choices, so the evidence for each is its test, not a rep
 | For the move of a replica | 17.4 s | Not traced. It was at 3e6963fe, before transfers became faster |
 
 From f1b16b4e on, no wait of an unbiased seed exceeded 12 s except the first kind.
+
+## The final run
+
+Three of 10,000 seeds from 47,000,000 failed at 5ea36583. The only later change to the product moved a method between two classes. All three still fail.
+
+| Seed | Fault of | Cause |
+|---|---|---|
+| 47000675 | The product | [A repeat without a sender supersedes nothing](../bugs/cancels/repeat-without-sender-supersedes-nothing.md) |
+| 47001744 | A checker | `DeadlineChecker` used a wall-clock reading from within a 2 s clock step, and so called an expiry 51 ms early. The seed passes if `Checkers` records readings only while the clock guard allows stamps. That change is unreviewed and not made |
+| 47003890 | Probably the fault injection; judged from the trace only | Nodes c1 and c3 ran on old disks while the control group shrank and committed to index 253, and were then restored to index 223. They wait for an attestation, which the simulated operator withholds for outdated disks |
