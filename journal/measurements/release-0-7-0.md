@@ -70,3 +70,16 @@ The probe used to write logs of 12 MiB, and so could not show this.
 
 A FIX gateway that fails over to another host was prototyped, with its sessions' checkpoints as events in the venue's log. It passed its own tests but missed 5 ms at 20,000 orders/s, had no
 simulator or audit coverage, and was dropped.
+
+## A second alternation
+
+Runs of 60 s of 7257c08a and release 0.6.0. Again no run of 0.7.0 was valid. None had a violation.
+
+| | 0.7.0† | 0.6.0 | 0.7.0† | 0.6.0† | 0.7.0† | 0.6.0 |
+|---|---|---|---|---|---|---|
+| Seed | 23835 | 19010 | 26297 | 13320 | 338 | 1547 |
+| Steal | 0.79 | 0.03 | 1.18 | 3.18 | 2.74 | 0.01 |
+| Fill p50; p99 | 6.9; 26.5 | 4.5; 16.2 | 6.0; 17.9 | 22; 226 | 9.1; 117 | 2.9; 11.2 |
+| Overloaded | 0 | 0 | 0 | 5,678 | 9 | 0 |
+
+All six alternating runs of 0.7.0 had over 0.5 cores of steal, against three of six of 0.6.0. Loops that sleep and wake may attract steal that spinning ones do not; that is untested.

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 class RiskCommandsTest extends SmallClusterFixture {
+    private static final int MAX_ORDER_ATTEMPTS = 20;
 
     @BeforeAll
     void loadReferenceData() throws Exception {
@@ -58,10 +59,15 @@ class RiskCommandsTest extends SmallClusterFixture {
         commands.runSuccessfully("firms limit Acme --max-daily-value 1000000");
         readOutputAs("bank", "post LIMITED --side sell --price 99.5 --quantity 90000000");
 
-        assertThat(readOutputAs("fund", "order LIMITED --side buy --price 99.5 --quantity 1000000 --time-in-force day"))
-                .contains("FILL");
+        // The order needs the other sites' allowance, and expires unfilled if that arrives after its quota wait.
+        String output = "";
+        for (int attempt = 0; attempt < MAX_ORDER_ATTEMPTS && !output.contains(" FILL "); attempt++) {
+            output = readOutputAs("fund", "order LIMITED --side buy --price 99.5 --quantity 1000000");
+        }
+        assertThat(output).containsPattern(" FILL +99.5 +1000000 +1000000 +0 ");
         assertThat(readOutputAs("fund", "order LIMITED --side buy --price 99.5 --quantity 6000 --site b"))
-                .contains("DAILY_VALUE_LIMIT");
+                .contains("DAILY_VALUE_LIMIT")
+                .doesNotContain(" FILL ");
         assertThat(readOutputAs("auditor", "firms list --json"))
                 .contains("\"max_daily_value\":1000000,\"used\":995000,\"remaining\":5000,\"used_a\":995000");
         assertThat(readOutputAs("auditor", "positions --by firm --firm Acme --json"))
