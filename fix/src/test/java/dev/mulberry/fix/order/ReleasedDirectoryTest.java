@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,23 +29,46 @@ class ReleasedDirectoryTest {
     /** Release 0.6.0 keeps an accepted mass cancel open, so that it can repeat it at another site. */
     @ParameterizedTest
     @CsvSource({
-        "gateway-0.5.0.zip, '', raise PENDING_REPLACE 50@91",
-        "gateway-0.6.0.zip, mass, raise ACCEPTED 50@91;unanswered PENDING_NEW 50@92"
+        "gateway-0.5.0.zip, '', raise PENDING_REPLACE 50@91, 0",
+        "gateway-0.6.0.zip, mass, raise ACCEPTED 50@91;unanswered PENDING_NEW 50@92, 0",
+        "gateway-0.7.0.zip, mass, raise ACCEPTED 50@91;unanswered PENDING_NEW 50@92, 2"
     })
     void opensWholeAtEveryStart(
-            String fixture, String openDealerRequests, String openTraderOrders, @TempDir Path directory)
+            String fixture, String openDealerRequests, String openTraderOrders, int newsCount, @TempDir Path directory)
             throws IOException {
         StoreFixtures.unpackFixture(fixture, directory);
 
         for (int start = 0; start < 2; start++) {
             try (Store store = new Store(directory)) {
-                assertDealerState(store, openDealerRequests);
+                assertDealerState(store, openDealerRequests, newsCount);
                 assertTraderState(store, openTraderOrders.split(";"));
             }
         }
     }
 
-    private static void assertDealerState(Store store, String expectedOpenRequests) {
+    /** A second dealer's offer of 1,500 was reduced for the side that it replaced, whose cancel is pending. */
+    @Test
+    void keepsTheSizeOfAReducedQuote(@TempDir Path directory) throws IOException {
+        String session = new SessionId("dealer-2", /* dropCopy= */ false).toString();
+        try (Store store = new Store(StoreFixtures.unpackFixture("gateway-0.7.0.zip", directory))) {
+            OrderStore orders = new OrderStore(store, session);
+
+            assertThat(describeOpenOrders(orders))
+                    .containsExactly("reprice PENDING_CANCEL 900@104", "reduced ACCEPTED 900@103");
+            assertThat(PagedTasks.collectRows(orders::scanOpenOrders))
+                    .map(order -> order.quote().size())
+                    .containsExactly(900L, 1500L);
+            assertThat(PagedTasks.collectRows(orders::scanOpenRequests))
+                    .map(FixRequest::kind)
+                    .containsExactly(FixRequest.Kind.CANCEL);
+            assertThat(String.join(
+                            "",
+                            new MessageStore(store, session, new SessionProperties(store, session)).readMessagePage(7)))
+                    .contains("34=7", "117=reduced");
+        }
+    }
+
+    private static void assertDealerState(Store store, String expectedOpenRequests, int newsCount) {
         OrderStore orders = new OrderStore(store, DEALER);
         assertThat(describeOpenOrders(orders))
                 .containsExactly("offer ACCEPTED 896@100", "quote ACCEPTED 600@98", "quote ACCEPTED 300@101");
@@ -56,14 +80,22 @@ class ReleasedDirectoryTest {
                     .isPresent();
         }
         assertThat(orders.findRequest("mass").map(FixRequest::kind)).contains(FixRequest.Kind.MASS_CANCEL);
-        assertThat(orders.findRequest("S\u0001quote").orElseThrow().quotes().entries())
+        // Release 0.7.0 added the hash to the key.
+        String termsHash = ""
+                + QuoteParser.hashTerms(
+                        OrderEntryFixture.parseMessage("S", "117=quote|55=BOND2|132=98|134=600|133=101|135=300"));
+        assertThat(orders.findRequest("S\u0001quote")
+                        .or(() -> orders.findRequest("S\u0001quote\u0001" + termsHash))
+                        .orElseThrow()
+                        .quotes()
+                        .entries())
                 .hasSize(1);
         assertThat(PagedTasks.collectRows(orders::scanOpenRequests).stream()
                         .map(FixRequest::clOrdId)
                         .collect(Collectors.joining()))
                 .isEqualTo(expectedOpenRequests);
         assertThat(describeUnconfirmedFills(orders)).containsExactly("offer 4");
-        assertSession(store, DEALER, 5, "531=7", "150=0", "297=0", "150=F");
+        assertSession(store, DEALER, 5, newsCount, "531=7", "150=0", "297=0", "150=F");
     }
 
     private static void assertTraderState(Store store, String[] expectedOpenOrders) {
@@ -75,17 +107,18 @@ class ReleasedDirectoryTest {
                 .map(FixRequest::clOrdId)
                 .containsExactly("unanswered");
         assertThat(describeUnconfirmedFills(orders)).containsExactly("buy 4");
-        assertSession(store, TRADER, 7, "150=0", "150=5", "150=F", "150=I");
+        assertSession(store, TRADER, 7, /* newsCount= */ 0, "150=0", "150=5", "150=F", "150=I");
     }
 
-    /** @param sentFields one field of each message that followed the Logon */
-    private static void assertSession(Store store, String session, int nextInboundSequence, String... sentFields) {
+    /** @param sentFields one field of each message between the Logon and the News, which are not stored */
+    private static void assertSession(
+            Store store, String session, int nextInboundSequence, int newsCount, String... sentFields) {
         SessionProperties properties = new SessionProperties(store, session);
         MessageStore messages = new MessageStore(store, session, properties);
         assertThat(new ReportCursor(properties).readResumePoint().token().getStartedShardMask())
                 .isNotZero();
         assertThat(messages.getNextInboundSequence()).isEqualTo(nextInboundSequence);
-        assertThat(messages.getNextOutboundSequence()).isEqualTo(sentFields.length + 2);
+        assertThat(messages.getNextOutboundSequence()).isEqualTo(sentFields.length + newsCount + 2);
         for (int index = 0; index < sentFields.length; index++) {
             assertThat(String.join("", messages.readMessagePage(index + 2)))
                     .contains("34=" + (index + 2), sentFields[index]);
