@@ -2,10 +2,11 @@ package dev.mulberry.engine;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.Random;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Encodes entries as releases 0.4.0 to 0.6.0 did. It avoids the generated encoders, whose commands gain fields. */
+/** Encodes entries as releases 0.4.0 to 0.7.0 did. It avoids the generated encoders, whose commands gain fields. */
 final class ReleasedEntryEncoder {
     private static final int SCHEMA_ID = 2;
     private static final int MESSAGE_HEADER_BYTES = 8;
@@ -39,7 +40,26 @@ final class ReleasedEntryEncoder {
         VERSION_5_POST(2, "484188848"),
         VERSION_5_ORDER(4, "48411888448"),
         EARLY_MASS_CANCEL(32, "48481"),
-        OPERATOR_WATERMARK(33, "884114");
+        OPERATOR_WATERMARK(33, "884114"),
+        VERSION_6_ENTRY_HEADER(1, "881881441"),
+        VERSION_6_POST(2, "4841888484481"),
+        VERSION_6_AMEND(3, "484888481"),
+        VERSION_6_ORDER(4, "48411888448481"),
+        VERSION_6_MASS_CANCEL(6, "484811881"),
+        VERSION_6_INSTRUMENT(31, "84414"),
+        VERSION_6_EARLY_MASS_CANCEL(32, "484818"),
+        OPERATOR_WITHDRAWAL(34, "8841"),
+        OPERATOR_CANCEL(40, "4448"),
+        PRE_OPEN(41, "81"),
+        BUST(50, ""),
+        VALUE_RULES(70, "8481"),
+        DAILY_LIMIT(71, "8488111"),
+        TIME_ZONE(72, "84"),
+        ALLOWANCE_REFRESH(73, "4"),
+        ACCOUNT_FIRMS(90, "844"),
+        DEALER_RULE(91, "841"),
+        QUOTE_PROTECTION(92, "8844"),
+        PROTECTION_TRIGGER(93, "441");
 
         private final int templateId;
         private final String fieldSizes;
@@ -49,8 +69,16 @@ final class ReleasedEntryEncoder {
             this.fieldSizes = fieldSizes;
         }
 
+        /** Returns the command of schema version 6 that has the fields of this one, and perhaps more. */
+        Command toVersion6() {
+            return Arrays.stream(values())
+                    .filter(command -> command.templateId == templateId)
+                    .toList()
+                    .getLast();
+        }
+
         int getBlockLength() {
-            return fieldSizes.chars().map(digit -> digit - '0').sum();
+            return sumSizes(fieldSizes);
         }
     }
 
@@ -61,20 +89,43 @@ final class ReleasedEntryEncoder {
 
     ReleasedEntryEncoder(int schemaVersion) {
         this.schemaVersion = schemaVersion;
-        entryHeader = schemaVersion < 5 ? Command.ENTRY_HEADER : Command.VERSION_5_ENTRY_HEADER;
+        entryHeader = switch (schemaVersion) {
+            case 6 -> Command.VERSION_6_ENTRY_HEADER;
+            case 5 -> Command.VERSION_5_ENTRY_HEADER;
+            default -> Command.ENTRY_HEADER;
+        };
         bytes.position(MESSAGE_HEADER_BYTES + entryHeader.getBlockLength());
     }
 
+    /** Under schema version 6, the fields that {@code command} lacks are 0. */
     void addCommand(Command command, long... fields) {
         commandOffset = bytes.putInt(0).position();
-        putMessage(command, schemaVersion, fields);
+        Command layout = schemaVersion < 6 ? command : command.toVersion6();
+        putMessage(
+                layout, schemaVersion, schemaVersion < 6 ? fields : Arrays.copyOf(fields, layout.fieldSizes.length()));
         putCommandLength();
     }
 
     void addImport(byte[] events, long... fields) {
-        addCommand(Command.IMPORT, fields);
-        bytes.putInt(events.length).put(events);
+        addCommandWithData(Command.IMPORT, events, fields);
+    }
+
+    void addCommandWithData(Command command, byte[] data, long... fields) {
+        addCommand(command, fields);
+        bytes.putInt(data.length).put(data);
         putCommandLength();
+    }
+
+    /** Adds a command that an engine has written. */
+    void addEncodedCommand(byte[] command) {
+        bytes.putInt(command.length).put(command);
+    }
+
+    /** Overwrites the last fields of the last command, which has the layout {@code command}. */
+    void setLastFields(Command command, long... fields) {
+        String sizes = command.fieldSizes.substring(command.fieldSizes.length() - fields.length);
+        bytes.position(bytes.position() - sumSizes(sizes));
+        putFields(sizes, fields);
     }
 
     /** Overwrites a part of the last command's fields, or truncates it. */
@@ -101,8 +152,16 @@ final class ReleasedEntryEncoder {
                 .putShort((short) command.templateId)
                 .putShort((short) SCHEMA_ID)
                 .putShort((short) version);
+        putFields(command.fieldSizes, fields);
+    }
+
+    private static int sumSizes(String fieldSizes) {
+        return fieldSizes.chars().map(digit -> digit - '0').sum();
+    }
+
+    private void putFields(String fieldSizes, long... fields) {
         for (int field = 0; field < fields.length; field++) {
-            for (int index = 0; index < command.fieldSizes.charAt(field) - '0'; index++) {
+            for (int index = 0; index < fieldSizes.charAt(field) - '0'; index++) {
                 bytes.put((byte) (fields[field] >> (index * Byte.SIZE)));
             }
         }

@@ -23,14 +23,17 @@ import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.state.KeyHash;
+import dev.mulberry.protocol.Prices;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +68,8 @@ final class ReleasedRulesRun {
     private final int version4Step;
     private final int version5Step;
     private final @Nullable Version5Parameters version5;
+    private final int version6Step;
+    private final @Nullable ReleasedRules6Commands version6;
     private final List<MassCancel> massCancels = new ArrayList<>();
     private final List<OperatorChange> operatorChanges = new ArrayList<>();
     private final int instrumentCount;
@@ -118,19 +123,29 @@ final class ReleasedRulesRun {
             hashes.get(origin).add(runningHash);
             eventTypes.add(event.getType());
             digest = KeyHash.combine(digest, runningHash + step);
+            if (version6 != null && event.getType() == EventType.FILL) {
+                version6.recordFill(event, origin, index);
+            }
+        }
+
+        @Override
+        public void onAllowanceMessage(int site, int shardId, DirectBuffer command) {
+            Objects.requireNonNull(version6).queueAllowanceMessage(site, command);
         }
     }
 
-    /** With a {@code maxRulesVersion} of 4 or 5, every fourth seed starts under an older version. */
+    /** With a {@code maxRulesVersion} from 4, every fourth seed starts under an older version. */
     ReleasedRulesRun(long seed, int maxRulesVersion) {
         entry = new ReleasedEntryEncoder(maxRulesVersion);
         int upgradeStep = seed % 4 == 0 ? STEP_COUNT / 3 : 0;
         version4Step = switch (maxRulesVersion) {
             case 3 -> Integer.MAX_VALUE;
             case 4 -> upgradeStep;
-            default -> seed % 8 == 0 ? STEP_COUNT / 6 : 0;
+            case 5 -> seed % 8 == 0 ? STEP_COUNT / 6 : 0;
+            default -> 0;
         };
-        version5Step = maxRulesVersion < 5 ? Integer.MAX_VALUE : upgradeStep;
+        version5Step = maxRulesVersion < 5 ? Integer.MAX_VALUE : maxRulesVersion == 5 ? upgradeStep : 0;
+        version6Step = maxRulesVersion < 6 ? Integer.MAX_VALUE : upgradeStep;
         random = new Random(KeyHash.combine(seed, 1));
         initialRulesVersion = pickValue(1, 2, 3, 3, 3, 3);
         instrumentCount = pickValue(1, 2, 30);
@@ -146,7 +161,13 @@ final class ReleasedRulesRun {
         policy = new long[] {0, pickValue(0, 1, 2, 3, 3, 3), 0, pickValue(0, 33, 70, 99), pickValue(10, 150, 1000)};
         version5 = maxRulesVersion < 5
                 ? null
-                : new Version5Parameters(pickValue(0, 2, 10, 40), hasChance(50), random.nextInt(3 * STEP_COUNT));
+                : new Version5Parameters(
+                        maxRulesVersion == 5 ? pickValue(0, 2, 10, 40) : pickValue(0, 0, 2, 20),
+                        hasChance(50),
+                        random.nextInt(3 * STEP_COUNT));
+        version6 = maxRulesVersion < 6
+                ? null
+                : new ReleasedRules6Commands(entry, seed, ACCOUNT_COUNT, instrumentCount, maxQuantity);
         Arrays.setAll(sites, site -> new Site(site, 0));
     }
 
@@ -182,6 +203,12 @@ final class ReleasedRulesRun {
             if (version5 != null && step >= version5Step) {
                 addVersion5Commands(sites[site], version5);
             }
+            if (version6 != null && step >= version6Step + (version6Step == 0 ? 0 : 20 * SITE_COUNT)) {
+                Target target = pickTarget();
+                version6.addOperatorCancel(target.accountId(), target.instrumentId(), target.requestId());
+                version6.addControlCommands(site, sites[site].incarnation, step >= sites[site].healStep);
+                clockStepNanos += version6.pickClockStepNanos();
+            }
             applyEntry(sites[site]);
         }
         return "%016x".formatted(digest);
@@ -203,19 +230,28 @@ final class ReleasedRulesRun {
         int localSite = site.engine.getSettings().site();
         long uncertaintyNanos = pickValue(0, 1, 200) * MILLISECOND;
         boolean hasReferenceTime = stamped || hasChance(50);
+        long[] headerFields = {
+            stamped ? wallNanos : HybridTimestamp.UNSTAMPED,
+            nowNanos,
+            verified,
+            hasReferenceTime ? wallNanos - uncertaintyNanos : HybridTimestamp.UNSTAMPED,
+            hasReferenceTime ? wallNanos + uncertaintyNanos : HybridTimestamp.UNSTAMPED,
+            hasChance(1) ? 1 : 0,
+            pickSilenceMillis(localSite, (localSite + 1) % SITE_COUNT),
+            pickSilenceMillis(localSite, (localSite + 2) % SITE_COUNT),
+            version6 != null && hasChance(20) ? 1 : 0
+        };
         entry.applyTo(
                 site.engine,
-                step >= version5Step + (version5Step == 0 ? 0 : 20 * localSite)
-                        ? 5
-                        : isVersion4() ? 4 : initialRulesVersion,
-                stamped ? wallNanos : HybridTimestamp.UNSTAMPED,
-                nowNanos,
-                verified,
-                hasReferenceTime ? wallNanos - uncertaintyNanos : HybridTimestamp.UNSTAMPED,
-                hasReferenceTime ? wallNanos + uncertaintyNanos : HybridTimestamp.UNSTAMPED,
-                hasChance(1) ? 1 : 0,
-                pickSilenceMillis(localSite, (localSite + 1) % SITE_COUNT),
-                pickSilenceMillis(localSite, (localSite + 2) % SITE_COUNT));
+                getRulesVersion(localSite),
+                version6 == null ? Arrays.copyOf(headerFields, headerFields.length - 1) : headerFields);
+    }
+
+    private int getRulesVersion(int site) {
+        if (step >= version6Step + (version6Step == 0 ? 0 : 20L * site)) {
+            return 6;
+        }
+        return step >= version5Step + (version5Step == 0 ? 0 : 20 * site) ? 5 : isVersion4() ? 4 : initialRulesVersion;
     }
 
     private long getWallNanos(Site site) {
@@ -281,6 +317,9 @@ final class ReleasedRulesRun {
                     target.accountId(),
                     hasChance(80) ? requestId : Long.MAX_VALUE,
                     pickValue(-1, target.instrumentId()));
+        }
+        if (version6 != null && kind < 90) {
+            version6.setRequestOptions(getWallNanos(sites[0]));
         }
         if (hasChance(damagedPercent)) {
             entry.damageLastCommand(random);
@@ -488,6 +527,9 @@ final class ReleasedRulesRun {
                 0,
                 isResend ? random.nextInt(2) : 0,
                 isResend ? pickValue(0, 1, 1) * ageMillis : pickValue(-2, -2, 0));
+        if (version6 != null) {
+            version6.setMassCancelSender(massCancel.requestId());
+        }
     }
 
     /**
@@ -523,6 +565,9 @@ final class ReleasedRulesRun {
                 unsolicited ? -1 : massCancel.instrumentId(),
                 unsolicited ? getWallNanos(site) - 200 * MILLISECOND : massCancel.acceptanceTimestamp(),
                 hasChance(30) ? 1 : 0);
+        if (version6 != null && !unsolicited) {
+            version6.setEarlyMassCancelSender(massCancel.requestId());
+        }
     }
 
     private MassCancel pickMassCancel() {
@@ -539,7 +584,7 @@ final class ReleasedRulesRun {
     }
 
     private long pickPrice() {
-        return 100L + random.nextInt(priceCount);
+        return (100L + random.nextInt(priceCount)) * (version6 == null ? 1 : Prices.SCALE);
     }
 
     private int pickPeer(int site) {

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * A differential test against the engines of releases 0.4.0 to 0.6.0, which wrote the resources. A restart replays the
+ * A differential test against the engines of releases 0.4.0 to 0.7.0, which wrote the resources. A restart replays the
  * command log and other sites hold its events' hashes, so a difference is a divergence: gate the change on a new rules
  * version.
  */
@@ -44,7 +44,7 @@ class ReleasedRulesTest {
 
     /** The runs reach all event types of their release, except proxy votes and the frontier markers of 0.4.0. */
     @ParameterizedTest
-    @CsvSource({"3, 31", "4, 38", "5, 41"})
+    @CsvSource({"3, 31", "4, 38", "5, 41", "6, 49"})
     void entriesOfReleasedRulesVersionsGiveTheReleasedEvents(int maxRulesVersion, int expectedEventTypeCount) {
         List<String> expectedDigests = readExpectedDigests(maxRulesVersion);
         Set<EventType> eventTypes = EnumSet.noneOf(EventType.class);
@@ -59,7 +59,12 @@ class ReleasedRulesTest {
 
     /** Fails if a part of format 2 gets another's name, or if an entry of an older version writes to a new part. */
     @ParameterizedTest
-    @CsvSource({"3, /snapshot-format-2.gz", "4, /snapshot-rules-4.gz", "5, /snapshot-rules-5.gz"})
+    @CsvSource({
+        "3, /snapshot-format-2.gz",
+        "4, /snapshot-rules-4.gz",
+        "5, /snapshot-rules-5.gz",
+        "6, /snapshot-rules-6.gz"
+    })
     void releasedSnapshotGivesTheStateOfAReplicaThatNeverRestarted(int maxRulesVersion, String resource)
             throws IOException {
         try (InputStream input = new GZIPInputStream(getClass().getResourceAsStream(resource))) {

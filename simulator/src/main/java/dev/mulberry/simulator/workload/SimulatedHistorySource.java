@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Runs the library's history readers in simulated time, on the session that {@code driverSupplier} returns. */
-record SimulatedHistorySource(Cluster cluster, Supplier<SessionDriver> driverSupplier, boolean isOperator)
+public record SimulatedHistorySource(Cluster cluster, Supplier<SessionDriver> driverSupplier, boolean isOperator)
         implements HistorySource {
     @Override
     public <T> CompletableFuture<T> sendQuery(Query<T> query) {

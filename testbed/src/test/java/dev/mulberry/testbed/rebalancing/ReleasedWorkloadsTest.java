@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Compares the events of the workloads under rules versions 3 to 5 with those of releases 0.4.0 to 0.6.0. After a
+ * Compares the events of the workloads under rules versions 3 to 6 with those of releases 0.4.0 to 0.7.0. After a
  * change to a workload, {@link #main} prints new digests for the version {@code arguments[0]} if that release's engine
  * is first on the class path.
  */
@@ -60,6 +60,19 @@ class ReleasedWorkloadsTest {
     })
     void rulesVersion5GivesTheReleasedEvents(WorkloadKind kind, String expectedDigest) {
         assertThat(computeDigest(kind, 5)).isEqualTo(expectedDigest);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "OPEN, ff536f990bd774ac",
+        "SCARCE, 8120cc3d02dca950",
+        "BLOCKS, d79fc2e1ea17345e",
+        "QUOTES, 9af7f661262f22f",
+        "BURSTY, 4c14820cac3d52c7",
+        "LISTS, 5b51a06e623ddb5d"
+    })
+    void rulesVersion6GivesTheReleasedEvents(WorkloadKind kind, String expectedDigest) {
+        assertThat(computeDigest(kind, 6)).isEqualTo(expectedDigest);
     }
 
     private static String computeDigest(WorkloadKind kind, int rulesVersion) {
