@@ -5,7 +5,7 @@
 
   <groupId>dev.mulberry</groupId>
   <artifactId>mulberry-parent</artifactId>
-  <version>0.7.0</version>
+  <version>0.7.1</version>
   <packaging>pom</packaging>
   <description>An order-matching event log for a dealer-to-client venue run from three data centers</description>
 

@@ -6,7 +6,7 @@
   <parent>
     <groupId>dev.mulberry</groupId>
     <artifactId>mulberry-parent</artifactId>
-    <version>0.7.0</version>
+    <version>0.7.1</version>
   </parent>
 
   <artifactId>mulberry-engine</artifactId>

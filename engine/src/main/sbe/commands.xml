@@ -1,6 +1,6 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- The command log of a shard. A change to the matching rules raises the version, which every entry carries. -->
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.mulberry.engine.command" id="2" version="6"
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.mulberry.engine.command" id="2" version="7"
                    byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
