@@ -14,6 +14,7 @@ import dev.mulberry.node.control.codec.LeaseGrantDecoder;
 import dev.mulberry.node.control.codec.LeaseRequestDecoder;
 import dev.mulberry.node.control.codec.ProtectedValuesDecoder;
 import dev.mulberry.node.control.codec.RelayedHeadDecoder;
+import dev.mulberry.node.reference.ProvisionalRetirements;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.replica.Replica;
 import dev.mulberry.node.replica.ReplicaHost;
@@ -113,6 +114,8 @@ public final class ControlLoop implements Loop {
                 new RetirementCoordinator(node, loop, this, state, exchange, writer, status);
         retirements.registerCommands(server);
         addService(retirements);
+        // A restored node must refuse the lost venue from its first connection.
+        followControlGroup();
     }
 
     public void addService(LoopService service) {
@@ -357,6 +360,13 @@ public final class ControlLoop implements Loop {
             committed.getChanges().stream()
                     .skip(committed.startsWith(applied) ? applied.count() : 0)
                     .forEach(state::applyChange);
+        }
+        ReferenceData data = state.getData();
+        for (int site = 0; site < data.getSiteCount(); site++) {
+            if (!ProvisionalRetirements.isProvisional(data, node.getSite(), site)) {
+                node.getSiteState()
+                        .setAdmittedIncarnation(site, data.getSiteState(site).incarnation());
+            }
         }
     }
 }

@@ -66,6 +66,16 @@ public final class PeerAdmission {
         return fence.admitsProcess(peerId, peer.generations().getGeneration(peerId));
     }
 
+    /**
+     * Returns whether {@code identity} of another site has a successor. An open connection asks for each message,
+     * because the node can learn of the successor after {@link #admitPeer}.
+     */
+    public boolean isReplaced(int site, SiteIdentity identity) {
+        int incarnation = node.getSiteState().getAdmittedIncarnation(site);
+        return identity.incarnation() < incarnation
+                && identity.isReplacedBy(incarnation, sitesWithReplacement.contains(site));
+    }
+
     private int getCurrentIncarnation(int site) {
         ReferenceData data = node.getReferenceData();
         return data.isLoaded() && !ProvisionalRetirements.isProvisional(data, node.getSite(), site)
@@ -75,11 +85,11 @@ public final class PeerAdmission {
 
     private boolean admitIncarnation(int peerId, SiteIdentity identity) {
         int site = NodeId.getSite(peerId);
-        int incarnation = getCurrentIncarnation(site);
+        int incarnation = node.getSiteState().getAdmittedIncarnation(site);
         if (incarnation > 0 && identity.incarnation() == incarnation && identity.isComplete()) {
             sitesWithReplacement.add(site);
         }
-        if (!identity.isReplacedBy(incarnation, sitesWithReplacement.contains(site))) {
+        if (!isReplaced(site, identity)) {
             return true;
         }
         refusedPeers.recordRefusal(

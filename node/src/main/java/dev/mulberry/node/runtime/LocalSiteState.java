@@ -2,14 +2,21 @@ package dev.mulberry.node.runtime;
 
 import dev.mulberry.engine.EntryWriter;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** What this node knows of its own site: the incarnation, the rules version and the rollback checks. Thread-safe. */
+/**
+ * What this node knows of its own site: the incarnation, the rules version, the rollback checks and the incarnations of
+ * the other sites that it has admitted. Thread-safe.
+ */
 public final class LocalSiteState {
     private final int shardCount;
 
     /** Written by {@code SiteRollbackCheck} and each shard's {@code RollbackCheck}. */
     private final AtomicLong rollbackCheckedShardMask = new AtomicLong();
+
+    /** Written by {@code ControlLoop}. */
+    private final AtomicIntegerArray admittedIncarnations = new AtomicIntegerArray(NodeId.MAX_SITE_COUNT);
 
     /** Written by {@code SiteIdentityGuard}. */
     private volatile int siteIncarnation;
@@ -43,6 +50,15 @@ public final class LocalSiteState {
 
     public void setSiteIncarnation(int siteIncarnation) {
         this.siteIncarnation = siteIncarnation;
+    }
+
+    /** Returns the incarnation of {@code site} in this node's control log, which can precede its reference data. */
+    public int getAdmittedIncarnation(int site) {
+        return admittedIncarnations.get(site);
+    }
+
+    public void setAdmittedIncarnation(int site, int incarnation) {
+        admittedIncarnations.set(site, incarnation);
     }
 
     /** Returns whether another site has reported a later incarnation of this node's site. */

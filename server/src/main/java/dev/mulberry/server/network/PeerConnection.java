@@ -1,7 +1,9 @@
 package dev.mulberry.server.network;
 
 import dev.mulberry.node.recovery.GenerationTable;
+import dev.mulberry.node.recovery.PeerAdmission;
 import dev.mulberry.node.recovery.ProcessFence;
+import dev.mulberry.node.recovery.SiteIdentity;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.server.loop.LoopCounts;
 import io.netty.buffer.ByteBufUtil;
@@ -35,6 +37,8 @@ final class PeerConnection extends LoopConnection implements PeerFrames.Handler 
     private final String remoteKeyHash;
     private final LoopCounts remoteLoopCounts;
     private final long remoteGeneration;
+    private final SiteIdentity remoteIdentity;
+    private final PeerAdmission admission;
     private final ProcessFence fence;
     private final boolean sameSite;
     private final boolean outbound;
@@ -60,7 +64,7 @@ final class PeerConnection extends LoopConnection implements PeerFrames.Handler 
             int remoteAddress,
             String remoteKeyHash,
             PeerHello hello,
-            ProcessFence fence,
+            PeerAdmission admission,
             boolean outbound) {
         super(transport.getThread());
         this.transport = transport;
@@ -68,7 +72,9 @@ final class PeerConnection extends LoopConnection implements PeerFrames.Handler 
         this.remoteKeyHash = remoteKeyHash;
         this.remoteLoopCounts = hello.loopCounts();
         this.remoteGeneration = hello.getGeneration(Address.getNodeId(remoteAddress));
-        this.fence = fence;
+        this.remoteIdentity = hello.sender().identity().site();
+        this.admission = admission;
+        this.fence = admission.getFence();
         this.outbound = outbound;
         sameSite = Address.getSite(remoteAddress) == Address.getSite(thread.getAddress());
         sentBytes = transport.getCounters().getCounter(sameSite ? "site_bytes_sent" : "wan_bytes_sent");
@@ -105,8 +111,8 @@ final class PeerConnection extends LoopConnection implements PeerFrames.Handler 
     }
 
     /**
-     * Sends a keepalive if the connection is idle. Closes it if its key is revoked, its process is superseded, or
-     * nothing arrives.
+     * Sends a keepalive if the connection is idle. Closes it if its key is revoked, its process or site is superseded,
+     * or nothing arrives.
      */
     void checkLiveness() {
         if (transport.isKeyRevoked(remoteKeyHash) || !isProcessAdmitted()) {
@@ -172,7 +178,8 @@ final class PeerConnection extends LoopConnection implements PeerFrames.Handler 
     }
 
     private boolean isProcessAdmitted() {
-        return fence.admitsProcess(Address.getNodeId(remoteAddress), remoteGeneration);
+        return fence.admitsProcess(Address.getNodeId(remoteAddress), remoteGeneration)
+                && (sameSite || !admission.isReplaced(Address.getSite(remoteAddress), remoteIdentity));
     }
 
     private void readFrames(DirectBuffer buffer, int start, int end) throws ProtocolException {

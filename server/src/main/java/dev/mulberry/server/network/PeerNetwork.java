@@ -295,8 +295,7 @@ public final class PeerNetwork {
                     transportsByAddress.get(loops.getThread(localAddress).getAddress()));
             handOver(
                     channel,
-                    new PeerConnection(
-                            transport, remoteAddress, hashPeerKey(channel), hello, admission.getFence(), false));
+                    new PeerConnection(transport, remoteAddress, hashPeerKey(channel), hello, admission, false));
         }
 
         @Override
@@ -383,8 +382,7 @@ public final class PeerNetwork {
             requireLoop(loopCounts, remoteAddress);
             handOver(
                     channel,
-                    new PeerConnection(
-                            transport, remoteAddress, hashPeerKey(channel), hello, admission.getFence(), true));
+                    new PeerConnection(transport, remoteAddress, hashPeerKey(channel), hello, admission, true));
         }
 
         @Override

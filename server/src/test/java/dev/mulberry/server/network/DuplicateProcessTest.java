@@ -97,10 +97,7 @@ class DuplicateProcessTest {
     @Test
     void tellsANodeOfAReplacedSiteWhyItIsRefused() throws Exception {
         RecordingNode a1 = startNode("a1", peerAddresses);
-        a1.context.setReferenceData(a1.context
-                .getReferenceData()
-                .withSiteState(2, new SiteState(1, false))
-                .withVersion(1));
+        replaceSiteC(a1);
         RecordingNode retired = startUnlistedNode("c1");
 
         sendUntil(retired, a1, retired.context.getSiteState()::isSiteReplaced);
@@ -110,6 +107,18 @@ class DuplicateProcessTest {
                 .singleElement()
                 .asString()
                 .contains("incarnation 1 has replaced");
+    }
+
+    @Test
+    void closesAnOpenConnectionWhenItLearnsThatThePeersSiteIsReplaced() throws Exception {
+        RecordingNode a1 = startNode("a1", peerAddresses);
+        RecordingNode retired = startUnlistedNode("c1");
+        sendUntilReceived(retired, a1);
+
+        replaceSiteC(a1);
+        sendUntil(retired, a1, retired.context.getSiteState()::isSiteReplaced);
+
+        assertThat(a1.messages).isEmpty();
     }
 
     @Test
@@ -136,6 +145,14 @@ class DuplicateProcessTest {
     /** Starts a process that can connect to the others, but whose address they do not have. */
     private RecordingNode startUnlistedNode(String name) throws IOException {
         return startNode(name, new ConcurrentHashMap<>(peerAddresses));
+    }
+
+    private static void replaceSiteC(RecordingNode node) {
+        node.context.getSiteState().setAdmittedIncarnation(2, 1);
+        node.context.setReferenceData(node.context
+                .getReferenceData()
+                .withSiteState(2, new SiteState(1, false))
+                .withVersion(1));
     }
 
     private static void sendUntilReceived(RecordingNode sender, RecordingNode receiver) throws InterruptedException {

@@ -16,9 +16,12 @@ import dev.mulberry.client.session.ResumeToken;
 import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.node.Node;
 import dev.mulberry.node.backup.BackupVerifier;
 import dev.mulberry.node.backup.Manifest;
 import dev.mulberry.node.backup.ShardExecutor;
+import dev.mulberry.node.recovery.GenerationTable;
+import dev.mulberry.node.recovery.PeerIdentity;
 import dev.mulberry.node.recovery.SiteIdentity;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.protocol.LogPosition;
@@ -166,6 +169,22 @@ class BackupScenarioTest extends OperatorScenario {
         secondVenue.verifyVenue();
         assertThat(backup.openDirectory().getLastManifest().restore().incarnation())
                 .isEqualTo(33);
+    }
+
+    @Test
+    void restoredNodeRefusesAReplacementOfTheLostVenueBeforeItHasReferenceData() throws IOException {
+        startCluster();
+        takeBackup(0);
+        Node node = new RestoredVenue(simulation.getCluster(), backup)
+                .getCluster()
+                .getNodes(0)
+                .getFirst()
+                .getNode();
+        PeerIdentity replacement = new PeerIdentity(new SiteIdentity(1, 7), 3, 0, false, GenerationTable.EMPTY);
+
+        assertThat(node.getContext().getReferenceData().isLoaded()).isFalse();
+        assertThat(node.getAdmission().admitPeer(getNode("c1").getId(), replacement))
+                .isFalse();
     }
 
     @Test
