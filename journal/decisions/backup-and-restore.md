@@ -17,7 +17,7 @@ Release 0.6.0 survived the loss of one site, and had nothing for the loss of all
 - **A cut at a timestamp can divide a match**, and leave a fill-or-kill order partly filled. Dropping the partial match would drop confirmed fills of an order that merely
   went on waiting, so the backup reads on to the match's end. The sites import a match as a whole, so those fills are as stable as its first.
 - **The last surviving site is the exception.** Its live history is all that is left, so [`--unstable`](../bugs/sites/backup-omits-last-sites-fills.md) copies it.
-- **The control changes are copied whole each time.** A site can hold a definition that is later lost with it, and whose id is assigned again. An increment would keep both.
+- **The control changes are fetched whole each time,** and [stored whole only if one was dropped](../bugs/sites/idle-backup-copied-all-changes.md). A site can hold a definition that is later lost with it, and whose id is assigned again. An increment would keep both.
   So the new copy [must include the previous one](../bugs/sites/backup-forgets-control-changes.md), unless a site has been retired since.
 - **The events take a client query, not an operator command.** Commands pass through the control loop, which renews the control leases. Queries share the shard's budget for reads.
 - **The files are archive segments,** whose blocks have checksums and running hashes. So the manifest needs no checksums of its own, and a node's archive can take the files as they are.

@@ -28,6 +28,12 @@ public interface FileSystem {
     /** Returns the sorted names of the regular files in {@code directory}, or none if it does not exist. */
     List<String> listFiles(String directory) throws IOException;
 
+    /** Returns the sorted names of the top-level directories. */
+    List<String> listDirectories() throws IOException;
+
+    /** Returns a number that changes with the size or the modification time of an existing file. */
+    long getModificationStamp(String path) throws IOException;
+
     /**
      * Durably moves {@code source} over {@code target}. The replacement is atomic, but between directories a failure
      * can leave both files.
@@ -48,6 +54,12 @@ public interface FileSystem {
 
     /** Durably deletes {@code path} if it exists. */
     void delete(String path) throws IOException;
+
+    /** Durably renames the directory {@code source}, if it exists, to {@code target}, which must not. */
+    void renameDirectory(String source, String target) throws IOException;
+
+    /** Durably deletes {@code directory} and everything in it, if it exists. */
+    void deleteDirectory(String directory) throws IOException;
 
     long getUsableBytes() throws IOException;
 

@@ -30,6 +30,16 @@ public final class UnreplicatedFileSystem implements FileSystem {
     }
 
     @Override
+    public List<String> listDirectories() throws IOException {
+        return delegate.listDirectories();
+    }
+
+    @Override
+    public long getModificationStamp(String path) throws IOException {
+        return delegate.getModificationStamp(path);
+    }
+
+    @Override
     public void move(String source, String target) throws IOException {
         delegate.move(source, target);
     }
@@ -47,6 +57,16 @@ public final class UnreplicatedFileSystem implements FileSystem {
     @Override
     public void delete(String path) throws IOException {
         delegate.delete(path);
+    }
+
+    @Override
+    public void renameDirectory(String source, String target) throws IOException {
+        delegate.renameDirectory(source, target);
+    }
+
+    @Override
+    public void deleteDirectory(String directory) throws IOException {
+        delegate.deleteDirectory(directory);
     }
 
     @Override

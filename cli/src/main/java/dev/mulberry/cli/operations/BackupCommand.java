@@ -64,8 +64,8 @@ public final class BackupCommand extends SessionCommand {
         if (session.getLogon().role() != AccountRole.OPERATOR) {
             throw new IllegalArgumentException("only an operator can take a backup, which holds the hashes of secrets");
         }
-        // A site of release 0.6.0 refuses this before any file is written.
-        var _ = session.readLog(0, 0, 1, 1).join();
+        BackupWriter.Source source = createSource(session);
+        source.requireSupport();
         prepareDirectory(directory);
         try (var _ = BackupFiles.lockBackup(directory)) {
             BackupDirectory backup = BackupFiles.openBackup(directory);
@@ -73,7 +73,7 @@ public final class BackupCommand extends SessionCommand {
                     ? 0
                     : backup.getLastManifest().countEvents();
             int siteCount = session.getLogon().siteCount();
-            Manifest manifest = new BackupWriter(backup, createSource(session), siteCount)
+            Manifest manifest = new BackupWriter(backup, source, siteCount)
                     .writeIncrement(selectCuts(session), BackupFiles.createExecutor(CONCURRENT_SHARD_COUNT));
             Table table = new Table("increment", "new_events", "events", "control_changes", "last_event_time");
             table.addRow(

@@ -80,7 +80,7 @@ public final class RestoreCommand implements Callable<Integer> {
             throw new IllegalArgumentException("this host lacks " + node.dataDirectory() + ", the data directory of "
                     + node.getName() + "; run the command on that node's host");
         }
-        int fileCount = backup.copyToArchive(new LocalFileSystem(node.dataDirectory()));
+        int fileCount = backup.copyToArchive(new LocalFileSystem(node.dataDirectory()), new SecureRandom());
         getOutput()
                 .println("Copied " + fileCount + " files to "
                         + node.dataDirectory().resolve("archive"));
@@ -103,16 +103,6 @@ public final class RestoreCommand implements Callable<Integer> {
         }
         try (var _ = BackupFiles.lockBackup(directory)) {
             BackupDirectory backup = BackupFiles.openBackup(directory);
-            // The restore takes that increment's number and overwrites its files.
-            if (backup.hasIncompleteIncrement()) {
-                int number = backup.getManifests().size() + 1;
-                throw new IllegalStateException(String.format(
-                        Locale.ROOT,
-                        "nothing was restored, because increment %d has no manifest. If this is a copy, complete it."
-                                + " If a command was interrupted, move %s out of the backup to restore the earlier increments",
-                        number,
-                        directory.resolve(BackupDirectory.formatNumber(number))));
-            }
             Manifest manifest = VenueRestore.appendRestore(
                     backup,
                     TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis()),

@@ -9,7 +9,6 @@ import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.node.backup.Manifest.ShardPart;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.storage.CorruptDataException;
-import dev.mulberry.storage.RunningHash;
 import dev.mulberry.storage.history.ArchiveSegmentReader;
 import dev.mulberry.storage.history.IndexAndHash;
 import java.io.IOException;
@@ -48,11 +47,9 @@ public final class BackupVerifier {
         }
 
         long computeDigest() {
-            long digest = RunningHash.INITIAL;
-            for (int origin = 0; origin < indexes.length; origin++) {
-                digest = new IndexAndHash(indexes[origin], hashes[origin]).extendDigest(digest);
-            }
-            return digest;
+            return ShardPart.computeDigest(IntStream.range(0, indexes.length)
+                    .mapToObj(origin -> new IndexAndHash(indexes[origin], hashes[origin]))
+                    .toList());
         }
     }
 
@@ -60,16 +57,9 @@ public final class BackupVerifier {
 
     /** Throws {@link CorruptDataException} at the first fault. */
     public static Summary verifyBackup(BackupDirectory directory, ShardExecutor executor) throws IOException {
+        directory.requireComplete();
         Manifest manifest = directory.getLastManifest();
-        if (directory.hasIncompleteIncrement()) {
-            throw new CorruptDataException(
-                    "the manifest of increment " + (directory.getManifests().size() + 1)
-                            + " is missing: a command was interrupted, or the copy is incomplete. The earlier increments can still be restored");
-        }
-        for (int number = 1; number < directory.getManifests().size(); number++) {
-            var _ = directory.readChanges(number);
-        }
-        ReferenceData data = directory.readChanges().computeData(manifest.siteCount());
+        ReferenceData data = directory.verifyChanges().computeData(manifest.siteCount());
         List<ShardTotals> totals = executor.runTasks(manifest.shards().size(), shard -> {
             long[] fillCount = {0};
             EngineListener counter = new EngineListener() {

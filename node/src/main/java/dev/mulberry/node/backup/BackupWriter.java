@@ -28,6 +28,11 @@ public final class BackupWriter {
 
         /** Runs {@link ChangeHistory#EXPORT_COMMAND}. */
         String exportChanges(String firstIndex);
+
+        /** Throws at a site of release 0.6.0. The range is after the log's end, so it needs no stored event. */
+        default void requireSupport() {
+            var _ = readLog(0, 0, Long.MAX_VALUE - 1, Long.MAX_VALUE - 1);
+        }
     }
 
     /**
@@ -62,6 +67,15 @@ public final class BackupWriter {
     /** Returns the new manifest. After a failure, the backup is as it was. */
     public Manifest writeIncrement(List<Cut> cuts, ShardExecutor executor) throws IOException {
         directory.requireShape(siteCount, cuts.size());
+        try {
+            directory.checkFiles(executor);
+        } catch (CorruptDataException e) {
+            throw new CorruptDataException(
+                    "nothing was added, because the backup cannot be restored: " + e.getMessage()
+                            + ". Replace the file from a copy, or use a new directory",
+                    e);
+        }
+        directory.beginIncrement();
         List<ShardPart> shards = executor.runTasks(cuts.size(), shard -> copyShard(shard, cuts.get(shard)));
         ChangeHistory changes = ChangeHistory.fetchChanges(source::exportChanges);
         ReferenceData data = changes.computeData(siteCount);
@@ -76,10 +90,7 @@ public final class BackupWriter {
                     "the backup has control changes that this site lacks: it is behind, or the backup"
                             + " is of another cluster. Use another --site, or a new directory");
         }
-        Manifest manifest =
-                new Manifest(Manifest.FORMAT_VERSION, siteCount, shards, changes.getCount(), Manifest.Restore.NONE);
-        directory.commitIncrement(manifest, changes);
-        return manifest;
+        return directory.commitIncrement(siteCount, shards, changes, Manifest.Restore.NONE);
     }
 
     private ShardPart copyShard(int shard, Cut cut) throws IOException {
@@ -94,6 +105,15 @@ public final class BackupWriter {
                     previous.logs().get(origin),
                     cut.lastIndexes().get(origin)));
         }
+        // New events have continued their log's running hash, and an equal digest proves all three logs. That spares a
+        // read of events which the backup has, and which the site may no longer have.
+        if (ShardPart.computeDigest(logs.stream().map(LogPart::end).toList()) != cut.digest()) {
+            for (int origin = 0; origin < siteCount; origin++) {
+                if (logs.get(origin).fileNames().isEmpty()) {
+                    requireSameHistory(shard, origin, logs.get(origin));
+                }
+            }
+        }
         // Another site's frontier can be behind that of the last increment.
         return cut.throughTimestamp() < previous.throughTimestamp()
                 ? new ShardPart(previous.throughTimestamp(), previous.digest(), logs)
@@ -101,17 +121,21 @@ public final class BackupWriter {
     }
 
     private LogPart copyLog(int shard, int origin, LogPart previous, long lastIndex) throws IOException {
-        requireSameHistory(shard, origin, previous);
         LogPartWriter writer = new LogPartWriter(directory, shard, origin, previous);
         Event event = new Event();
         boolean isInsideMatch = false;
         while (writer.getLastIndex() < lastIndex) {
-            RawLogPage page = source.readLog(shard, origin, writer.getLastIndex() + 1, lastIndex);
+            long copiedIndex = writer.getLastIndex();
+            RawLogPage page = source.readLog(shard, origin, copiedIndex + 1, lastIndex);
             for (int offset = 0; offset < page.events().capacity(); offset += event.getLength()) {
                 appendEvent(writer, decodeEvent(page.events(), offset, event));
                 isInsideMatch = isQuotaMove(event) ? isInsideMatch : EventCodec.isPartialFill(page.events(), offset);
             }
             if (page.events().capacity() == 0 || page.lastHash() != writer.getRunningHash()) {
+                if (page.events().capacity() > 0
+                        && copiedIndex == previous.end().index()) {
+                    throw createHistoryMismatch(shard, origin, copiedIndex);
+                }
                 throw new CorruptDataException(formatLog(shard, origin) + " changed during the backup, before index "
                         + (writer.getLastIndex() + 1) + "; repeat the command");
             }
@@ -166,10 +190,14 @@ public final class BackupWriter {
                         + ", and this site does not: it is behind, or the backup is of another cluster");
             }
             if (page.lastHash() != previous.end().runningHash()) {
-                throw new IllegalStateException("the backup is of another history: it differs in "
-                        + formatLog(shard, origin) + " at or before index " + index + ". Use a new directory");
+                throw createHistoryMismatch(shard, origin, index);
             }
         }
+    }
+
+    private static IllegalStateException createHistoryMismatch(int shard, int origin, long index) {
+        return new IllegalStateException("the backup is of another history: it differs in " + formatLog(shard, origin)
+                + " at or before index " + index + ". Use a new directory");
     }
 
     private void appendEvent(LogPartWriter writer, Event event) throws IOException {

@@ -21,7 +21,7 @@ final class LogPartWriter {
     private long runningHash;
     private long lastTimestamp;
 
-    LogPartWriter(BackupDirectory directory, int shard, int origin, LogPart previous) throws IOException {
+    LogPartWriter(BackupDirectory directory, int shard, int origin, LogPart previous) {
         this.directory = directory;
         this.shard = shard;
         this.origin = origin;

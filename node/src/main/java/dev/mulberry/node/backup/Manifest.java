@@ -1,5 +1,6 @@
 package dev.mulberry.node.backup;
 
+import dev.mulberry.storage.RunningHash;
 import dev.mulberry.storage.history.IndexAndHash;
 import java.util.Collections;
 import java.util.List;
@@ -7,10 +8,21 @@ import java.util.List;
 /**
  * Describes one increment of a backup. Positions count from the venue's first event.
  *
+ * @param inheritedChangeCount how many of the changes are the previous increment's: all of those, or 0
+ * @param fileFingerprint identifies the sizes and modification times with which the files of all increments so far were
+ *     last read back
  * @param restore set if {@code mulberry restore} wrote the increment
  */
-public record Manifest(int formatVersion, int siteCount, List<ShardPart> shards, int changeCount, Restore restore) {
-    static final int FORMAT_VERSION = 1;
+public record Manifest(
+        int formatVersion,
+        int siteCount,
+        List<ShardPart> shards,
+        int changeCount,
+        int inheritedChangeCount,
+        long fileFingerprint,
+        Restore restore) {
+    /** Version 1 lacks {@code inheritedChangeCount} and {@code fileFingerprint}, which are then read as 0. */
+    static final int FORMAT_VERSION = 2;
 
     /**
      * One shard.
@@ -21,6 +33,15 @@ public record Manifest(int formatVersion, int siteCount, List<ShardPart> shards,
     public record ShardPart(long throughTimestamp, long digest, List<LogPart> logs) {
         static ShardPart createEmpty(int siteCount) {
             return new ShardPart(0, 0, Collections.nCopies(siteCount, new LogPart(IndexAndHash.START, 0, List.of())));
+        }
+
+        /** Returns the digest of a shard whose origin logs end at {@code ends}. */
+        static long computeDigest(List<IndexAndHash> ends) {
+            long digest = RunningHash.INITIAL;
+            for (IndexAndHash end : ends) {
+                digest = end.extendDigest(digest);
+            }
+            return digest;
         }
     }
 
@@ -36,6 +57,10 @@ public record Manifest(int formatVersion, int siteCount, List<ShardPart> shards,
      */
     public record Restore(int incarnation, long seed, int earlierChangeCount) {
         static final Restore NONE = new Restore(0, 0, 0);
+    }
+
+    boolean hasChangesFile() {
+        return inheritedChangeCount == 0 || changeCount > inheritedChangeCount;
     }
 
     public long countEvents() {

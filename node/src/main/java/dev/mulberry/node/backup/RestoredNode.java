@@ -51,6 +51,7 @@ public final class RestoredNode {
      */
     public void bootstrapNode(FileSystem fileSystem, ContinuityRecord continuity, ShardExecutor executor)
             throws IOException {
+        directory.requireComplete();
         SplittableRandom siteRandom = new SplittableRandom(restore.seed() + site);
         SiteIdentity identity = SiteIdentity.generate(restore.incarnation(), siteRandom);
         ReplicaStorage.bootstrap(fileSystem, continuity, nodeId, identity, topology, settings.logBytes(), () -> {

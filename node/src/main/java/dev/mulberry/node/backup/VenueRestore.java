@@ -23,6 +23,8 @@ public final class VenueRestore {
     public static Manifest appendRestore(
             BackupDirectory directory, long wallNanos, RandomGenerator random, ShardExecutor executor)
             throws IOException {
+        directory.requireComplete();
+        directory.beginIncrement();
         Manifest previous = directory.getLastManifest();
         int siteCount = previous.siteCount();
         ChangeHistory changes = directory.readChanges();
@@ -30,14 +32,11 @@ public final class VenueRestore {
         List<ShardPart> shards =
                 executor.runTasks(previous.shards().size(), shard -> restoreShard(directory, shard, incarnation));
         ChangeHistory restoredChanges = changes.withRestore(siteCount, incarnation, wallNanos, random);
-        Manifest manifest = new Manifest(
-                Manifest.FORMAT_VERSION,
+        return directory.commitIncrement(
                 siteCount,
                 shards,
-                restoredChanges.getCount(),
+                restoredChanges,
                 new Manifest.Restore(incarnation, random.nextLong(), changes.getCount()));
-        directory.commitIncrement(manifest, restoredChanges);
-        return manifest;
     }
 
     private static ShardPart restoreShard(BackupDirectory directory, int shard, int incarnation) throws IOException {

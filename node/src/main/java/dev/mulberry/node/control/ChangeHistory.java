@@ -13,10 +13,12 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -71,6 +73,27 @@ public final class ChangeHistory {
 
     public static ChangeHistory readFrom(InputStream input) throws IOException {
         return new ChangeHistory(ControlGroup.readChanges(input).getChanges());
+    }
+
+    /** Joins consecutive parts of a history, and prunes it as a node does. */
+    public static final class Builder {
+        private final ChangeLog log = new ChangeLog();
+
+        public void appendPart(ChangeHistory part) {
+            part.changes.forEach(log::appendChange);
+        }
+
+        public ChangeHistory build() {
+            return new ChangeHistory(List.copyOf(log.getChanges()));
+        }
+    }
+
+    /** Returns the changes that {@code earlier} lacks, in their order. They can be appended to it. */
+    public ChangeHistory subtractChanges(ChangeHistory earlier) {
+        Set<Long> earlierIds = earlier.changes.stream().map(Change::getId).collect(Collectors.toSet());
+        return new ChangeHistory(changes.stream()
+                .filter(change -> !earlierIds.contains(change.getId()))
+                .toList());
     }
 
     /** Writes the contents of a control group's snapshot. */

@@ -78,6 +78,7 @@ public final class SimulatedBackup {
             }
         };
         try {
+            source.requireSupport();
             List<BackupWriter.Cut> cuts = IntStream.range(
                             0, cluster.getSettings().shardCount())
                     .mapToObj(shard -> runQuery(cluster, driver, Queries.readDigest(shard, throughTimestamp)))

@@ -97,6 +97,8 @@ class RestoreCheckerTest {
                 /* siteCount= */ 1,
                 List.of(new Manifest.ShardPart(0, 0, List.of(log))),
                 /* changeCount= */ 0,
+                /* inheritedChangeCount= */ 0,
+                /* fileFingerprint= */ 0,
                 new Manifest.Restore(0, 0, 0)));
     }
 }

@@ -17,9 +17,11 @@ import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.Node;
+import dev.mulberry.node.backup.BackupDirectory;
 import dev.mulberry.node.backup.BackupVerifier;
 import dev.mulberry.node.backup.Manifest;
 import dev.mulberry.node.backup.ShardExecutor;
+import dev.mulberry.node.backup.VenueRestore;
 import dev.mulberry.node.recovery.GenerationTable;
 import dev.mulberry.node.recovery.PeerIdentity;
 import dev.mulberry.node.recovery.SiteIdentity;
@@ -39,11 +41,13 @@ import dev.mulberry.simulator.runtime.SessionDriver;
 import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.simulator.workload.SimulatedBackup;
 import dev.mulberry.simulator.workload.SimulatedClient;
+import dev.mulberry.storage.FileSystem;
 import dev.mulberry.storage.FileSystem.OpenMode;
 import dev.mulberry.storage.StorageFile;
 import dev.mulberry.storage.file.MemoryFileSystem;
 import dev.mulberry.storage.history.IndexAndHash;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -261,7 +265,7 @@ class BackupScenarioTest extends OperatorScenario {
         }
         assertThatThrownBy(() -> new SimulatedBackup().takeBackup(simulation.getCluster(), 1))
                 .hasMessageContaining("copy the archived files back");
-        assertThat(backup.openDirectory().copyToArchive(awaitLeader("b").getDisk()))
+        assertThat(backup.openDirectory().copyToArchive(awaitLeader("b").getDisk(), new SplittableRandom(1)))
                 .isPositive();
         assertThat(new SimulatedBackup().takeBackup(simulation.getCluster(), 1).countEvents())
                 .isGreaterThan(fillCount);
@@ -296,6 +300,155 @@ class BackupScenarioTest extends OperatorScenario {
             disk.move("elsewhere", path);
         }
         assertThat(verifyBackup().fillCount()).isEqualTo(10);
+    }
+
+    @Test
+    void copyThatStopsInsideTheLastIncrementIsNeitherVerifiedNorRestored() {
+        startCluster();
+        postOffer(connectDealer("a"), 900);
+        takeBackup(0);
+        MemoryFileSystem copy = backup.getDisk().copy();
+        fillOrders(connectTrader("b"), 1);
+        takeBackup(1);
+
+        List<String> newPaths = backup.getDisk().listPaths("000002/");
+        assertThat(newPaths).hasSizeGreaterThan(1);
+        for (String path : newPaths) {
+            copy.setContents(path, backup.getDisk().getContents(path));
+            List<String> copiedPaths = copy.listPaths("");
+
+            assertThatThrownBy(() -> BackupVerifier.verifyBackup(new BackupDirectory(copy), ShardExecutor.SEQUENTIAL))
+                    .hasMessageContaining("increment 2 has no manifest");
+            assertThatThrownBy(() -> VenueRestore.appendRestore(
+                            new BackupDirectory(copy), 1, new SplittableRandom(1), ShardExecutor.SEQUENTIAL))
+                    .hasMessageContaining("increment 2 has no manifest");
+            assertThat(copy.listPaths("")).isEqualTo(copiedPaths);
+        }
+    }
+
+    @Test
+    void incrementThatFailsWhileItCopiesEventsLeavesTheBackupIntact() throws IOException {
+        startCluster();
+        postOffer(connectDealer("a"), 900);
+        takeBackup(0);
+        fillOrders(connectTrader("b"), 1);
+
+        backup.getDisk().failAfterChanges(4);
+        assertThatThrownBy(() -> takeBackup(1)).hasMessageContaining("No such device");
+        backup.getDisk().failAfterChanges(Long.MAX_VALUE);
+
+        assertThat(verifyBackup().fillCount()).isZero();
+        takeBackup(1);
+        assertThat(verifyBackup().fillCount()).isEqualTo(10);
+    }
+
+    @Test
+    void backupWithADamagedOrMissingFileIsNotContinued() throws IOException {
+        startCluster();
+        postOffer(connectDealer("a"), 900);
+        takeBackup(0);
+        fillOrders(connectTrader("b"), 1);
+        takeBackup(1);
+        MemoryFileSystem disk = backup.getDisk();
+
+        for (String path : disk.listPaths("0")) {
+            byte[] contents = disk.getContents(path);
+            disk.flipBit(path, 4L * contents.length);
+            assertThatThrownBy(() -> takeBackup(0)).hasMessageContaining(path);
+            disk.delete(path);
+            assertThatThrownBy(() -> takeBackup(0)).hasMessageContaining(path + ": the file is missing");
+            disk.setContents(path, contents);
+        }
+
+        // An unchanged segment is not read again.
+        disk.failReadsAt(disk.listPaths("000001/0-0/").getFirst(), 0);
+        takeBackup(0);
+        assertThat(backup.openDirectory().getManifests()).hasSize(3);
+    }
+
+    @Test
+    void incrementNeedsNoArchivedEventThatTheBackupHas() throws IOException {
+        startClusterWithRetention();
+        postOffer(connectDealer("a"), 90_000);
+        SimulatedClient trader = connectTrader("a");
+        int fillCount = 0;
+        while (awaitLeader("b").getDisk().listPaths("archive/0-0/").isEmpty()) {
+            fillOrders(trader, 10);
+            fillCount += 100;
+            runForMillis(500);
+        }
+        takeBackup(1);
+        for (SimulatedNode node : simulation.getLiveNodes()) {
+            node.getDisk().deleteDirectory("archive");
+        }
+        fillOrders(trader, 1);
+
+        takeBackup(1);
+
+        assertThat(verifyBackup().fillCount()).isEqualTo(fillCount + 10);
+    }
+
+    @Test
+    void incrementStoresOnlyTheNewChangesOfAnySite() throws IOException {
+        startCluster();
+        takeBackup(0);
+        MemoryFileSystem disk = backup.getDisk();
+
+        takeBackup(1);
+        assertThat(disk.listPaths("000002/")).noneMatch(path -> path.contains("changes"));
+
+        int instrumentCount = verifyBackup().instrumentCount();
+        simulation.awaitResult(simulation.getOperator("a").addInstruments(instrumentCount + 1));
+        takeBackup(2);
+        assertThat(disk.getContents("000003/changes.gz").length)
+                .isLessThan(disk.getContents("000001/changes.gz").length / 2);
+        assertThat(verifyBackup().instrumentCount()).isEqualTo(instrumentCount + 1);
+        restoreVenue();
+    }
+
+    @Test
+    void concurrentCopiesToOneArchiveWriteTheRightBytes() throws IOException {
+        startCluster();
+        postOffer(connectDealer("a"), 900);
+        fillOrders(connectTrader("b"), 1);
+        takeBackup(0);
+        MemoryFileSystem archive = new MemoryFileSystem();
+        // A second command runs between the first one's write and its rename.
+        FileSystem interleavedArchive = (FileSystem) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {FileSystem.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("move")) {
+                        var _ = backup.openDirectory().copyToArchive(archive, new SplittableRandom(2));
+                    }
+                    return method.invoke(archive, arguments);
+                });
+
+        var _ = backup.openDirectory().copyToArchive(interleavedArchive, new SplittableRandom(1));
+
+        assertThat(archive.listPaths(""))
+                .hasSizeGreaterThan(1)
+                .allSatisfy(path -> assertThat(archive.getContents(path))
+                        .isEqualTo(backup.getDisk()
+                                .getContents(path.replace("archive", "000001").replace(".backup", ""))));
+    }
+
+    @Test
+    void copyToAnArchiveRepairsAWrongFileAndSkipsADamagedSource() throws IOException {
+        startCluster();
+        postOffer(connectDealer("a"), 900);
+        fillOrders(connectTrader("b"), 1);
+        takeBackup(0);
+        MemoryFileSystem archive = new MemoryFileSystem();
+        var _ = backup.openDirectory().copyToArchive(archive, new SplittableRandom(1));
+        MemoryFileSystem expectedArchive = archive.copy();
+        String damagedPath = backup.getDisk().listPaths("000001/0-0/").getFirst();
+
+        backup.getDisk().flipBit(damagedPath, 400);
+        archive.flipBit(archive.listPaths("").getLast(), 400);
+
+        assertThatThrownBy(() -> backup.openDirectory().copyToArchive(archive, new SplittableRandom(1)))
+                .hasMessageContainingAll("copied 1 files", damagedPath);
+        assertThat(archive.listPaths(""))
+                .allSatisfy(path -> assertThat(archive.getContents(path)).isEqualTo(expectedArchive.getContents(path)));
     }
 
     @Test
@@ -363,8 +516,8 @@ class BackupScenarioTest extends OperatorScenario {
         List<Manifest.LogPart> logs = Stream.of(endOfSiteA, IndexAndHash.START, IndexAndHash.START)
                 .map(end -> new Manifest.LogPart(end, 0, List.of()))
                 .toList();
-        return new RestoreChecker(
-                new Manifest(1, 3, List.of(new Manifest.ShardPart(0, 0, logs)), 0, new Manifest.Restore(0, 0, 0)));
+        return new RestoreChecker(new Manifest(
+                1, 3, List.of(new Manifest.ShardPart(0, 0, logs)), 0, 0, 0, new Manifest.Restore(0, 0, 0)));
     }
 
     private static long readEndOfSiteA(Cluster cluster) {

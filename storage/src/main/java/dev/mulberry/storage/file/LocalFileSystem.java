@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** A data directory on the local disk. Thread-safe. */
@@ -55,17 +57,18 @@ public final class LocalFileSystem implements FileSystem {
 
     @Override
     public List<String> listFiles(String directory) throws IOException {
-        if (!exists(directory)) {
-            return List.of();
-        }
-        try (Stream<Path> entries = Files.list(root.resolve(directory))) {
-            return entries.filter(entry -> readAttributes(entry)
-                            .filter(BasicFileAttributes::isRegularFile)
-                            .isPresent())
-                    .map(entry -> entry.getFileName().toString())
-                    .sorted()
-                    .toList();
-        }
+        return exists(directory) ? listEntries(root.resolve(directory), BasicFileAttributes::isRegularFile) : List.of();
+    }
+
+    @Override
+    public List<String> listDirectories() throws IOException {
+        return listEntries(root, BasicFileAttributes::isDirectory);
+    }
+
+    @Override
+    public long getModificationStamp(String path) throws IOException {
+        BasicFileAttributes attributes = Files.readAttributes(root.resolve(path), BasicFileAttributes.class);
+        return 31 * attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS) + attributes.size();
     }
 
     @Override
@@ -115,6 +118,25 @@ public final class LocalFileSystem implements FileSystem {
         Path file = root.resolve(path);
         if (Files.deleteIfExists(file)) {
             syncDirectoryEntry(file);
+        }
+    }
+
+    @Override
+    public void renameDirectory(String source, String target) throws IOException {
+        if (exists(source)) {
+            move(source, target);
+        }
+    }
+
+    @Override
+    public void deleteDirectory(String directory) throws IOException {
+        if (exists(directory)) {
+            try (Stream<Path> paths = Files.walk(root.resolve(directory))) {
+                for (Path path : paths.toList().reversed()) {
+                    Files.delete(path);
+                }
+            }
+            syncDirectoryEntry(root.resolve(directory));
         }
     }
 
@@ -175,6 +197,15 @@ public final class LocalFileSystem implements FileSystem {
             createDirectory(getDirectory(directory));
             syncDirectoryEntry(Files.createDirectories(directory));
             durableDirectories.add(directory);
+        }
+    }
+
+    private static List<String> listEntries(Path directory, Predicate<BasicFileAttributes> filter) throws IOException {
+        try (Stream<Path> entries = Files.list(directory)) {
+            return entries.filter(entry -> readAttributes(entry).filter(filter).isPresent())
+                    .map(entry -> entry.getFileName().toString())
+                    .sorted()
+                    .toList();
         }
     }
 

@@ -48,6 +48,24 @@ public final class MemoryFileSystem implements FileSystem {
     }
 
     @Override
+    public List<String> listDirectories() {
+        return files.keySet().stream()
+                .filter(path -> path.contains("/"))
+                .map(path -> path.substring(0, path.indexOf('/')))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    @Override
+    public long getModificationStamp(String path) throws IOException {
+        if (!exists(path)) {
+            throw new NoSuchFileException(path);
+        }
+        return Arrays.hashCode(getContents(path));
+    }
+
+    @Override
     public void move(String source, String target) throws IOException {
         beginChange(source);
         MemoryFile file = files.remove(source);
@@ -79,6 +97,20 @@ public final class MemoryFileSystem implements FileSystem {
     public void delete(String path) throws IOException {
         beginChange(path);
         files.remove(path);
+    }
+
+    @Override
+    public void renameDirectory(String source, String target) throws IOException {
+        beginChange(source);
+        listPaths(source + "/")
+                .forEach(path -> files.put(target + path.substring(source.length()), files.remove(path)));
+    }
+
+    @Override
+    public void deleteDirectory(String directory) throws IOException {
+        for (String path : listPaths(directory + "/")) {
+            delete(path);
+        }
     }
 
     @Override
