@@ -12,6 +12,9 @@ import java.util.stream.Stream;
 
 /** Runs commands in this process, against a local cluster. */
 record ClusterCommands(LocalCluster cluster) {
+    /** The type of a fill in a table of reports. Without the spaces it would match the header of any such table. */
+    static final String FILL_ROW = " FILL ";
+
     record Result(int exitCode, String output, String errors) {}
 
     /** Starts three sites of one node and two shards, and waits until they are ready. */

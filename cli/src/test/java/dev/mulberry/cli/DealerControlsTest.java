@@ -1,5 +1,6 @@
 package dev.mulberry.cli;
 
+import static dev.mulberry.cli.ClusterCommands.FILL_ROW;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.testbed.cluster.Fault;
@@ -44,7 +45,7 @@ class DealerControlsTest extends SmallClusterFixture {
 
         assertThat(commands.runSuccessfully("counterparties load " + file + " --dry-run --json"))
                 .isEmpty();
-        assertThat(buy("fund", "LOADED", "a")).contains("FILL", "Crédit Nord, S.A.");
+        assertThat(buy("fund", "LOADED", "a")).contains(FILL_ROW, "Crédit Nord, S.A.");
         assertThat(buy("insurer", "LOADED", "a")).contains("SOLD_OUT");
         assertThat(buy("solo", "LOADED", "a")).contains("SOLD_OUT");
         assertThat(commands.runSuccessfully("book LOADED --account insurer --json"))
@@ -94,13 +95,13 @@ class DealerControlsTest extends SmallClusterFixture {
         try {
             commands.assertFails("counterparties block Acme --account broker --site c", "with --site a");
             assertThat(buy("fund", "BLOCKED", "c")).contains("SOLD_OUT");
-            assertThat(buy("insurer", "BLOCKED", "c")).contains("FILL");
+            assertThat(buy("insurer", "BLOCKED", "c")).contains(FILL_ROW);
         } finally {
             cluster.applyFault(new Fault(Fault.Kind.HEAL, "c"));
         }
         commands.repeatUntilSuccessful("counterparties unblock Acme --account broker --site c");
 
-        assertThat(buy("fund", "BLOCKED", "c")).contains("FILL");
+        assertThat(buy("fund", "BLOCKED", "c")).contains(FILL_ROW);
     }
 
     @Test
@@ -116,8 +117,8 @@ class DealerControlsTest extends SmallClusterFixture {
                 .isEmpty();
         commands.runSuccessfully("post PROTECTED --account cautious --side sell --price 100 --quantity 900");
 
-        assertThat(buy("solo", "PROTECTED", "a")).contains("FILL");
-        assertThat(buy("solo", "PROTECTED", "a")).contains("FILL");
+        assertThat(buy("solo", "PROTECTED", "a")).contains(FILL_ROW);
+        assertThat(buy("solo", "PROTECTED", "a")).contains(FILL_ROW);
         assertThat(buy("solo", "PROTECTED", "a")).contains("SOLD_OUT");
 
         commands.runSuccessfully("quote-protection remove --account cautious");

@@ -8,8 +8,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 class RiskCommandsTest extends SmallClusterFixture {
-    private static final int MAX_ORDER_ATTEMPTS = 20;
-
     @BeforeAll
     void loadReferenceData() throws Exception {
         commands.repeatUntilSuccessful("instruments load " + writeFile("""
@@ -59,12 +57,11 @@ class RiskCommandsTest extends SmallClusterFixture {
         commands.runSuccessfully("firms limit Acme --max-daily-value 1000000");
         readOutputAs("bank", "post LIMITED --side sell --price 99.5 --quantity 90000000");
 
-        // The order needs the other sites' allowance, and expires unfilled if that arrives after its quota wait.
-        String output = "";
-        for (int attempt = 0; attempt < MAX_ORDER_ATTEMPTS && !output.contains(" FILL "); attempt++) {
-            output = readOutputAs("fund", "order LIMITED --side buy --price 99.5 --quantity 1000000");
-        }
-        assertThat(output).containsPattern(" FILL +99.5 +1000000 +1000000 +0 ");
+        // The order waits for the other sites' allowance.
+        assertThat(readOutputAs(
+                        "fund",
+                        "order LIMITED --side buy --price 99.5 --quantity 1000000 --quota-wait-ms 20000 --wait 30"))
+                .containsPattern(" FILL +99.5 +1000000 +1000000 +0 ");
         assertThat(readOutputAs("fund", "order LIMITED --side buy --price 99.5 --quantity 6000 --site b"))
                 .contains("DAILY_VALUE_LIMIT")
                 .doesNotContain(" FILL ");

@@ -1,5 +1,6 @@
 package dev.mulberry.cli;
 
+import static dev.mulberry.cli.ClusterCommands.FILL_ROW;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -115,7 +116,7 @@ class VenueSessionTest {
         assertThat(runCommand("status").output()).contains("Venue PRE-OPEN");
         runSuccessfully("resume --all");
         assertThat(runSuccessfully("schedule load --dry-run " + schedule)).contains("T08:00:00Z");
-        assertThat(runSuccessfully(order)).contains("FILL");
+        assertThat(runSuccessfully(order)).contains(FILL_ROW);
 
         assertThat(runSuccessfully("schedule load " + schedule)).contains("The scheduled phase is closed until");
         assertThat(runSuccessfully("schedule show --json")).contains("T17:00:00Z\",\"phase\":\"closed\"");
@@ -123,7 +124,7 @@ class VenueSessionTest {
         runSuccessfully("schedule clear");
         assertFails(order, "HALTED");
         runSuccessfully("resume --all");
-        assertThat(runSuccessfully(order)).contains("FILL");
+        assertThat(runSuccessfully(order)).contains(FILL_ROW);
         assertThat(runSuccessfully("changes --subject schedule"))
                 .containsSubsequence("load schedule", "clear schedule");
     }
@@ -154,7 +155,7 @@ class VenueSessionTest {
         runSuccessfully("post REPEATED --side sell --price 1 --quantity 100" + asDealer);
         String order = "order REPEATED --side buy --price 1 --quantity 30 --request-id 7" + asTrader;
 
-        assertThat(runSuccessfully(order)).contains("FILL").isEqualTo(runSuccessfully(order));
+        assertThat(runSuccessfully(order)).contains(FILL_ROW).isEqualTo(runSuccessfully(order));
         assertThat(runSuccessfully("book REPEATED --json")).contains("\"venue_quantity\":70");
         assertFails(order.replace("--quantity 30", "--quantity 31"), "REQUEST_ID_REUSED");
         assertThat(runSuccessfully("cancel REPEATED 7 --json" + asTrader)).contains("TARGET_CLOSED", "\"filled\":30");
@@ -198,7 +199,7 @@ class VenueSessionTest {
         assertFails(post, "HALTED");
         runSuccessfully("resume --all");
         runSuccessfully(post);
-        assertThat(runSuccessfully(order)).contains("FILL");
+        assertThat(runSuccessfully(order)).contains(FILL_ROW);
 
         runSuccessfully(post);
         runSuccessfully("close --cancel-postings");
@@ -460,7 +461,7 @@ class VenueSessionTest {
         assertFails(
                 post.replace("id 5", "id 9002").replace(asDealer, asTrader) + " --price 99 --quantity 900",
                 "NOT_PERMITTED: only a dealer");
-        assertThat(runSuccessfully(order + " --quantity 300")).contains("FILL");
+        assertThat(runSuccessfully(order + " --quantity 300")).contains(FILL_ROW);
         runSuccessfully("instruments load " + writeFile("rules.csv", "symbol,Min fill quantity\nRULED,400"));
         assertFails(order + " --quantity 300", "minimum fill quantity 400");
 
