@@ -286,7 +286,8 @@ public final class Checkers {
 
         @Override
         public long poll(long nowNanos) {
-            if (shard.isLeader()) {
+            // A clock that steps back repeats its readings, and only those that may be stamped date an event.
+            if (shard.isLeader() && shard.getNodeContext().getClockGuard().mayStamp()) {
                 deadlineChecker.recordWallReading(
                         shard.getShardId(),
                         shard.getNodeContext().getSite(),

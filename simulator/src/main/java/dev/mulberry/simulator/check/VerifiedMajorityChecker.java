@@ -4,11 +4,13 @@ import static dev.mulberry.simulator.runtime.Violation.require;
 
 import dev.mulberry.simulator.runtime.Cluster;
 import dev.mulberry.simulator.runtime.HostListener;
+import dev.mulberry.simulator.runtime.ReplacedHost;
 import dev.mulberry.simulator.runtime.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -29,6 +31,12 @@ public final class VerifiedMajorityChecker implements HostListener {
     /** A replica without an entry has a verified disk. */
     private final Map<Replica, Long> unverifiedSinceNanos = new HashMap<>();
 
+    /** The replicas whose disks were verified when their host was replaced, until its process ends. */
+    private final Map<ReplacedHost, List<Replica>> verifiedReplicasByHost = new LinkedHashMap<>();
+
+    /** The last time at which the process of a replaced host may have answered for a replica from a verified disk. */
+    private final Map<Replica, Long> replacedAnswerNanos = new HashMap<>();
+
     private final Map<Integer, Long> startNanosByNodeId = new HashMap<>();
     private final Map<Integer, Integer> usedWitnessCountsByNodeId = new HashMap<>();
     private final Map<Replica, List<Integer>> voterIdsAtStart = new HashMap<>();
@@ -48,8 +56,16 @@ public final class VerifiedMajorityChecker implements HostListener {
 
     @Override
     public void onContinuityLost(SimulatedNode node) {
-        long sinceNanos = getNowNanos() + (node.hasRunningReplacedHost() ? CHECK_INTERVAL.toNanos() : 0);
-        listReplicas(node).forEach(replica -> unverifiedSinceNanos.putIfAbsent(replica, sinceNanos));
+        listReplicas(node).forEach(replica -> unverifiedSinceNanos.putIfAbsent(replica, getNowNanos()));
+    }
+
+    @Override
+    public void onHostReplaced(SimulatedNode node, ReplacedHost host) {
+        verifiedReplicasByHost.put(
+                host,
+                listReplicas(node).stream()
+                        .filter(replica -> !unverifiedSinceNanos.containsKey(replica))
+                        .toList());
     }
 
     @Override
@@ -74,11 +90,12 @@ public final class VerifiedMajorityChecker implements HostListener {
     }
 
     private void checkRecoveries() {
-        // The process of a replaced host still answers for its node, at least until the next check.
-        cluster.getNodes().stream()
-                .filter(SimulatedNode::hasRunningReplacedHost)
-                .flatMap(node -> listReplicas(node).stream())
-                .forEach(replica -> unverifiedSinceNanos.replace(replica, getNowNanos() + CHECK_INTERVAL.toNanos()));
+        verifiedReplicasByHost.forEach((host, replicas) -> {
+            if (host.hasResumed()) {
+                replicas.forEach(replica -> replacedAnswerNanos.put(replica, getNowNanos()));
+            }
+        });
+        verifiedReplicasByHost.keySet().removeIf(host -> !host.isRunning());
         List<Replica> recoveredReplicas = new ArrayList<>();
         for (Replica replica : pendingReplicas) {
             SimulatedNode node = cluster.getNode(replica.nodeId());
@@ -134,10 +151,13 @@ public final class VerifiedMajorityChecker implements HostListener {
     private List<Integer> listVerifiedVoterIds(Replica replica) {
         long startNanos = startNanosByNodeId.getOrDefault(replica.nodeId(), 0L);
         return getVoterIds(replica).stream()
-                .filter(voterId ->
-                        unverifiedSinceNanos.getOrDefault(new Replica(voterId, replica.group()), Long.MAX_VALUE)
-                                > startNanos)
+                .filter(voterId -> wasVerifiedAfter(new Replica(voterId, replica.group()), startNanos))
                 .toList();
+    }
+
+    private boolean wasVerifiedAfter(Replica replica, long startNanos) {
+        return unverifiedSinceNanos.getOrDefault(replica, Long.MAX_VALUE) > startNanos
+                || replacedAnswerNanos.getOrDefault(replica, Long.MIN_VALUE) > startNanos;
     }
 
     private List<Integer> getVoterIds(Replica replica) {

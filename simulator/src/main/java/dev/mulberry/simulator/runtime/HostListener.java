@@ -9,6 +9,9 @@ public interface HostListener {
     /** Reports a reboot, a new host, or a start on a log that lacks synced batches. */
     default void onContinuityLost(SimulatedNode node) {}
 
+    /** Precedes {@link #onContinuityLost} for the new host. */
+    default void onHostReplaced(SimulatedNode node, ReplacedHost host) {}
+
     default void onProcessStarted(SimulatedNode node) {}
 
     /** Is called while the process still runs. */

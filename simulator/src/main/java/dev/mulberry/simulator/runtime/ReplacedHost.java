@@ -3,6 +3,7 @@ package dev.mulberry.simulator.runtime;
 /** A frozen host whose node name and address another host has taken. */
 public final class ReplacedHost {
     private final NodeProcess process;
+    private boolean hasResumed;
 
     ReplacedHost(NodeProcess process) {
         this.process = process;
@@ -10,7 +11,12 @@ public final class ReplacedHost {
 
     /** Lets the process continue where it was frozen. It reaches its peers, and those that admit it answer it. */
     public void resumeProcess() {
+        hasResumed = true;
         process.setPaused(false);
+    }
+
+    public boolean hasResumed() {
+        return hasResumed;
     }
 
     public void killProcess() {

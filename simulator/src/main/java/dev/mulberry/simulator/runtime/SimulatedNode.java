@@ -291,6 +291,7 @@ public final class SimulatedNode {
         List.copyOf(frozen.getClientLinks()).forEach(ClientLink::reset);
         replaceDisk(new MemoryFileSystem());
         replacedHosts.add(new ReplacedHost(frozen));
+        cluster.getHostListener().onHostReplaced(this, replacedHosts.getLast());
         clearContinuityRecord();
         start();
         return replacedHosts.getLast();

@@ -17,9 +17,14 @@ public final class RulesUpgrade {
 
     /** Call before the first start. Once the result is healed, the sites negotiate the newest rules. */
     public static Fault holdPreviousRules(Simulation simulation) {
+        return holdRules(simulation, EntryWriter.MIN_RULES_VERSION);
+    }
+
+    /** Like {@link #holdPreviousRules}, for any {@code rulesVersion} under which a cluster can run. */
+    public static Fault holdRules(Simulation simulation, int rulesVersion) {
         try {
             for (SimulatedNode node : simulation.getLiveNodes()) {
-                RulesVersionFile.writeVersion(node.getDisk(), EntryWriter.MIN_RULES_VERSION);
+                RulesVersionFile.writeVersion(node.getDisk(), rulesVersion);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

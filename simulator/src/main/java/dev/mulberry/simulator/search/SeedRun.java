@@ -1,5 +1,6 @@
 package dev.mulberry.simulator.search;
 
+import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.engine.site.InstrumentControls;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.NodeSettings;
@@ -69,7 +70,9 @@ public record SeedRun(
                 changeBusyShares(simulation.getCluster(), random);
             }
             if (seed % SEEDS_PER_UPGRADE == 0) {
-                scheduleUpgrade(simulation, random);
+                scheduleUpgrade(simulation, random, EntryWriter.MIN_RULES_VERSION);
+            } else if (seed % SEEDS_PER_UPGRADE == 5) {
+                scheduleUpgrade(simulation, random, EntryWriter.MAX_RULES_VERSION - 1);
             }
             runRounds(simulation.startCluster(), seed);
             if (settings.zoneCount() > 0) {
@@ -116,15 +119,15 @@ public record SeedRun(
                 .schedule(Duration.ofMillis(random.nextInt(500, 20_000)), () -> changeBusyShares(cluster, random));
     }
 
-    /** Starts under the previous rules, and lets the newest begin at any point of the first round of faults. */
-    private static void scheduleUpgrade(Simulation simulation, RandomGenerator random) {
+    /** Starts under {@code rulesVersion}, and lets the newest begin at any point of the first round of faults. */
+    private static void scheduleUpgrade(Simulation simulation, RandomGenerator random, int rulesVersion) {
         simulation.getCluster().getRecorder().recordOccurrence("fault.rules_upgrade");
         simulation
                 .getCluster()
                 .getScheduler()
                 .schedule(
                         Duration.ofMillis(random.nextInt(3000, 12_000)),
-                        RulesUpgrade.holdPreviousRules(simulation)::heal);
+                        RulesUpgrade.holdRules(simulation, rulesVersion)::heal);
     }
 
     private static int chooseNodeCount(RandomGenerator random, int replicaCount) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Order;
+import dev.mulberry.engine.cancel.OperatorWithdrawals;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.simulator.check.TrackedRequest;
 import dev.mulberry.simulator.runtime.Links;
@@ -89,7 +90,7 @@ class ChangeUpgradeScenarioTest extends OperatorScenario {
         runAndReverseCommand("a", "close", "");
 
         assertThat(order.isFinal()).isTrue();
-        assertThat(getEngine("c").getRulesVersion()).isEqualTo(MAX_RULES_VERSION);
+        assertThat(getEngine("c").getRulesVersion()).isEqualTo(OperatorWithdrawals.FIRST_RULES_VERSION);
     }
 
     @ParameterizedTest
