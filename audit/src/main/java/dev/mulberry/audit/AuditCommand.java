@@ -47,13 +47,16 @@ import picocli.CommandLine.Spec;
         sortOptions = false,
         description =
                 "Trades on three sites under faults, and checks what the clients saw against docs/concepts/guarantees.md."
-                        + " Exits with 1 if a rule is violated or a node exits unexpectedly.")
+                        + " Exits with 1 if a rule is violated or makes no check, or if a node exits unexpectedly.")
 public final class AuditCommand implements Callable<Integer> {
     private static final int MAX_COMMAND_ATTEMPTS = 8;
     private static final int MIN_STALLED_REQUESTS_PER_SECOND = 100;
     private static final Logger LOG = LoggerFactory.getLogger(AuditCommand.class);
     private static final Pattern TRANSIENT_FAILURE = Pattern.compile("are not closed|UNAVAILABLE|OUTCOME_UNKNOWN");
     private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
+
+    /** The rules of quota need 5 s of healthy links, which random faults seldom leave. */
+    private static final Duration FAULT_FREE_DURATION = Duration.ofSeconds(10);
 
     private enum Site {
         A(0),
@@ -70,7 +73,7 @@ public final class AuditCommand implements Callable<Integer> {
     @Option(names = "--rate", description = "Traders' requests per second. Dealers add 4%%.")
     private int requestsPerSecond = 5000;
 
-    @Option(names = "--seconds", description = "Duration of the load.")
+    @Option(names = "--seconds", description = "Duration of the faults. The load starts 10 s earlier.")
     private int durationSeconds = 60;
 
     @Option(names = "--accounts", description = "Number of accounts. One in 24 is a dealer.")
@@ -226,6 +229,7 @@ public final class AuditCommand implements Callable<Integer> {
                     features.contains(Feature.RETENTION) ? writeOldHistory(cluster, featureSite) : null;
             try (AuditRun run = new AuditRun(cluster.getConfiguration(), seed, retention)) {
                 startLoad(run, featureSite, directory);
+                Thread.sleep(FAULT_FREE_DURATION);
                 FaultInjector faults = new FaultInjector(
                         cluster, run.getRecorder().getIncidents().isolations());
                 int phaseCount = lostSite == null ? 1 : replacesSite ? 3 : 2;
@@ -304,7 +308,7 @@ public final class AuditCommand implements Callable<Integer> {
     }
 
     private void startLoad(AuditRun run, int fixSite, Path directory) throws IOException, InterruptedException {
-        Duration duration = Duration.ofSeconds(durationSeconds);
+        Duration duration = FAULT_FREE_DURATION.plusSeconds(durationSeconds);
         AccountDefinition trader = run.getRecorder().connectAccounts(accountCount);
         if (features.contains(Feature.FIX)) {
             run.startFixLoad(fixSite, directory, getClassPath(clientRelease), trader, duration);
@@ -348,7 +352,9 @@ public final class AuditCommand implements Callable<Integer> {
                     .retirements()
                     .add(new Retirement(lostSite.id, recorder.getInitialIncarnation(lostSite.id)));
         }
-        return run.checkRecord(listLiveSites());
+        return run.checkRecord(
+                listLiveSites(),
+                ExpectedRules.selectRules(features, run.getRecorder().getIncidents()));
     }
 
     private List<Integer> listLiveSites() {

@@ -1,6 +1,7 @@
 package dev.mulberry.audit;
 
 import dev.mulberry.audit.check.Findings;
+import dev.mulberry.audit.check.Rule;
 import dev.mulberry.audit.record.ArchiveRead;
 import dev.mulberry.audit.record.ExportRecord;
 import dev.mulberry.audit.record.FixLog;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -99,8 +101,12 @@ final class AuditRun implements AutoCloseable {
         loadEnd = Instant.now().plus(duration);
     }
 
-    /** Waits for the end of the load, prints the findings, and returns whether every rule held. */
-    boolean checkRecord(List<Integer> liveSites) throws IOException, InterruptedException, ExecutionException {
+    /**
+     * Waits for the end of the load, prints the findings, and returns whether every rule held and each of
+     * {@code expectedRules} made a check.
+     */
+    boolean checkRecord(List<Integer> liveSites, Set<Rule> expectedRules)
+            throws IOException, InterruptedException, ExecutionException {
         Thread.sleep(Duration.between(Instant.now(), loadEnd));
         if (fix != null) {
             fix.finishLoad();
@@ -138,7 +144,11 @@ final class AuditRun implements AutoCloseable {
             findings.checkArchiveReads(reads);
         }
         System.out.print(counts.formatTable() + findings.formatReport());
-        return findings.getViolatedRules().isEmpty();
+        List<Rule> uncheckedRules = findings.findUncheckedRules(expectedRules);
+        if (!uncheckedRules.isEmpty()) {
+            System.out.println("These rules made no check, so the run does not show them: " + uncheckedRules);
+        }
+        return findings.getViolatedRules().isEmpty() && uncheckedRules.isEmpty();
     }
 
     @Override

@@ -27,7 +27,8 @@ public final class Findings {
     private static final int MAX_EXAMPLES_PER_RULE = 3;
     private static final int MAX_EXAMPLE_LENGTH = 6000;
 
-    private record Tally(LongAdder checkCount, AtomicLong violationCount, Queue<String> examples) {}
+    private record Tally(
+            LongAdder checkCount, LongAdder waiverCount, AtomicLong violationCount, Queue<String> examples) {}
 
     private final Map<Rule, Tally> tallies = new EnumMap<>(Rule.class);
     private final CancelLatencies cancelLatencies = new CancelLatencies();
@@ -35,7 +36,8 @@ public final class Findings {
 
     public Findings() {
         for (Rule rule : Rule.values()) {
-            tallies.put(rule, new Tally(new LongAdder(), new AtomicLong(), new ConcurrentLinkedQueue<>()));
+            tallies.put(
+                    rule, new Tally(new LongAdder(), new LongAdder(), new AtomicLong(), new ConcurrentLinkedQueue<>()));
         }
     }
 
@@ -55,8 +57,8 @@ public final class Findings {
         new CloseCheck(shard, closes, this).checkCloses(tracesById.values());
         Set<Integer> haltedInstrumentIds = shard.findHaltedInstrumentIds();
         new ReasonCheck(shard, haltedInstrumentIds, closes, this).checkReasons(tracesById.values());
-        Shortages shortages = new Shortages(
-                tracesById, haltedInstrumentIds, shard.incidents().controls().restrictedAccountIds());
+        Shortages shortages =
+                new Shortages(tracesById, haltedInstrumentIds, shard.incidents().controls());
         IntStream.range(0, Protocol.MAX_SITE_COUNT)
                 .parallel()
                 .forEach(site -> checkSiteEvents(site, shard, shortages, times, massCancels));
@@ -74,6 +76,7 @@ public final class Findings {
     /** Call it after {@link #checkShard} of every shard. */
     public void checkDailyLimits(Controls controls) {
         dailyLimitCheck.checkTotals(controls.dailyLimits(), this);
+        dailyLimitCheck.checkExpiries(controls.dailyLimits(), this);
     }
 
     /** Checks a FIX session against the final {@code history} of the shard in which it traded. */
@@ -116,17 +119,25 @@ public final class Findings {
                 .toList();
     }
 
+    /** Returns those of {@code expectedRules} that made no check. */
+    public List<Rule> findUncheckedRules(Set<Rule> expectedRules) {
+        return expectedRules.stream()
+                .filter(rule -> getTally(rule).checkCount().sum() == 0)
+                .toList();
+    }
+
     /** Returns the latencies of cancels, the first violations of each rule, and a table of all rules. */
     public String formatReport() {
         StringBuilder text = new StringBuilder(cancelLatencies.formatReport());
         tallies.forEach((rule, tally) -> tally.examples()
                 .forEach(example -> text.append(("%s: %." + MAX_EXAMPLE_LENGTH + "s%n").formatted(rule, example))));
-        text.append("%-13s%-32s%12s%12s%n".formatted("promise", "rule", "checks", "violations"));
-        tallies.forEach((rule, tally) -> text.append("%-13s%-32s%,12d%,12d%n"
+        text.append("%-13s%-32s%12s%12s%12s%n".formatted("promise", "rule", "checks", "waived", "violations"));
+        tallies.forEach((rule, tally) -> text.append("%-13s%-32s%,12d%,12d%,12d%n"
                 .formatted(
                         rule.getPromise(),
                         rule,
                         tally.checkCount().sum(),
+                        tally.waiverCount().sum(),
                         tally.violationCount().get())));
         return text.toString();
     }
@@ -137,6 +148,11 @@ public final class Findings {
         if (!satisfied && tally.violationCount().incrementAndGet() <= MAX_EXAMPLES_PER_RULE) {
             tally.examples().add(evidence.get());
         }
+    }
+
+    /** Counts a case of {@code rule} that the record cannot decide. It is not a check. */
+    void recordWaiver(Rule rule) {
+        getTally(rule).waiverCount().increment();
     }
 
     private void checkControls(ShardRecord shard, Map<Long, RequestTrace> tracesById) {

@@ -7,6 +7,7 @@ import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Side;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -127,10 +128,11 @@ final class PriorityCheck implements SiteReplay.Listener {
     }
 
     private void checkFill(HistoryEvent fill, Posting posting) {
-        boolean mayPassOver = shortages.restrictedAccountIds().contains(fill.accountId());
-        Optional<Posting> skipped = findUncancelledPosting(
-                posting.book, fill, other -> !mayPassOver && PRIORITY.compare(other, posting) < 0);
-        findings.verifyRule(
+        PermissionFilter filter = new PermissionFilter(shortages.controls(), fill.accountId());
+        Optional<Posting> skipped =
+                findUncancelledPosting(posting.book, fill, filter, other -> PRIORITY.compare(other, posting) < 0);
+        filter.verifyRule(
+                findings,
                 Rule.FILL_FOLLOWS_PRIORITY,
                 skipped.isEmpty() && !posting.presumedCancelled,
                 () -> fill + " took " + posting
@@ -145,9 +147,11 @@ final class PriorityCheck implements SiteReplay.Listener {
         if (shortage != null) {
             Book book =
                     new Book(expiry.book().instrumentId(), shortage.order().side() == Side.BUY ? Side.SELL : Side.BUY);
+            PermissionFilter filter = new PermissionFilter(shortages.controls(), expiry.accountId());
             Optional<Posting> skipped =
-                    findUncancelledPosting(book, expiry, posting -> shortage.acceptsPrice(posting.price));
-            findings.verifyRule(
+                    findUncancelledPosting(book, expiry, filter, posting -> shortage.acceptsPrice(posting.price));
+            filter.verifyRule(
+                    findings,
                     Rule.ORDER_TAKES_LOCAL_SHARE,
                     skipped.isEmpty(),
                     () -> expiry + " of " + shortage + " left " + skipped);
@@ -158,13 +162,20 @@ final class PriorityCheck implements SiteReplay.Listener {
      * Returns the first posting of {@code book} that {@code event} should have taken, unless a cancel explains why it
      * did not.
      */
-    private Optional<Posting> findUncancelledPosting(Book book, HistoryEvent event, Predicate<Posting> isEligible) {
-        NavigableSet<Posting> postings = getFillablePostings(book);
-        while (!postings.isEmpty() && isEligible.test(postings.first())) {
-            if (!cancelTimes.mayBeCancelled(postings.first().id, event)) {
-                return Optional.of(postings.first());
+    private Optional<Posting> findUncancelledPosting(
+            Book book, HistoryEvent event, PermissionFilter filter, Predicate<Posting> isEligible) {
+        for (Iterator<Posting> postings = getFillablePostings(book).iterator(); postings.hasNext(); ) {
+            Posting posting = postings.next();
+            if (!isEligible.test(posting)) {
+                break;
             }
-            postings.removeFirst().presumedCancelled = true;
+            if (filter.isAllowed(posting.id.accountId())) {
+                if (!cancelTimes.mayBeCancelled(posting.id, event)) {
+                    return Optional.of(posting);
+                }
+                postings.remove();
+                posting.presumedCancelled = true;
+            }
         }
         return Optional.empty();
     }

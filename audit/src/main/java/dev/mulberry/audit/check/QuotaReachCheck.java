@@ -1,11 +1,14 @@
 package dev.mulberry.audit.check;
 
 import dev.mulberry.audit.record.BookFields;
+import dev.mulberry.audit.record.Controls;
 import dev.mulberry.audit.record.HistoryEvent;
 import dev.mulberry.audit.record.Observation;
 import dev.mulberry.audit.record.ShardRecord;
+import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
 import java.util.Comparator;
@@ -45,7 +48,12 @@ final class QuotaReachCheck implements SiteReplay.Listener {
 
     private final int site;
     private final Findings findings;
+    private final Controls controls;
     private final LinkHealth linkHealth;
+
+    /** The expiries that are not for lack of quota, which {@link DailyLimitCheck} judges. */
+    private final Set<EventId> limitExpiryIds = new HashSet<>();
+
     private final Map<RequestName, Long> cancelTimestamps = new HashMap<>();
     private final Map<RequestName, Holding> holdings = new HashMap<>();
     private final Map<BookSide, NavigableSet<Holding>> books = new HashMap<>();
@@ -62,6 +70,7 @@ final class QuotaReachCheck implements SiteReplay.Listener {
     private long nextSampleNanos;
 
     private static final class RestingOrder {
+        final int accountId;
         final Order order;
         long filledQuantity;
         int crossedSeconds;
@@ -69,7 +78,8 @@ final class QuotaReachCheck implements SiteReplay.Listener {
         @Nullable
         Holding crossingHolding;
 
-        RestingOrder(Order order) {
+        RestingOrder(int accountId, Order order) {
+            this.accountId = accountId;
             this.order = order;
         }
     }
@@ -77,16 +87,19 @@ final class QuotaReachCheck implements SiteReplay.Listener {
     QuotaReachCheck(int site, ShardRecord record, Findings findings) {
         this.site = site;
         this.findings = findings;
+        controls = record.incidents().controls();
         linkHealth = new LinkHealth(site);
         for (ShardRecord.SessionLog session : record.sessions()) {
             for (Observation observation : session.observations()) {
                 if (observation instanceof Observation.Sent sent
                         && sent.site() == site
-                        && !record.incidents().controls().restrictedAccountIds().contains(session.accountId())
                         && sent.request() instanceof Order order
                         && order.minQuantity() <= 1
                         && order.timeInForce() != TimeInForce.FOK) {
                     newOrders.putIfAbsent(new RequestName(session.accountId(), order.requestId()), order);
+                } else if (observation instanceof Observation.Received received
+                        && received.report().reason() == Reason.DAILY_VALUE_LIMIT) {
+                    limitExpiryIds.add(received.report().eventId());
                 }
             }
         }
@@ -166,11 +179,13 @@ final class QuotaReachCheck implements SiteReplay.Listener {
 
     private void applyFill(HistoryEvent fill) {
         Order order = newOrders.get(getName(fill));
-        Holding best = order == null ? null : findBestHolding(order, fill);
+        PermissionFilter filter = new PermissionFilter(controls, fill.accountId());
+        Holding best = order == null ? null : findBestHolding(filter, order, fill);
         if (order != null
                 && best != null
                 && TimeUnit.MILLISECONDS.toNanos(order.quotaWaitMillis()) > LinkHealth.MAX_ROUND_TRIP_NANOS) {
-            findings.verifyRule(
+            filter.verifyRule(
+                    findings,
                     Rule.PRICE_IS_PROTECTED,
                     computeRank(best.book(), fill.price()) - best.rank()
                             <= Math.abs(best.rank()) / BPS_PER_UNIT * order.priceProtectionBps(),
@@ -191,17 +206,21 @@ final class QuotaReachCheck implements SiteReplay.Listener {
     private void trackDayOrder(HistoryEvent event) {
         Order order = newOrders.get(getName(event));
         if (order != null && order.timeInForce() == TimeInForce.DAY) {
-            restingOrders.putIfAbsent(getName(event), new RestingOrder(order));
+            restingOrders.putIfAbsent(getName(event), new RestingOrder(event.accountId(), order));
         }
     }
 
     private void checkRefusal(HistoryEvent expiry) {
         Order order = newOrders.remove(getName(expiry));
-        Holding best = order == null ? null : findBestHolding(order, expiry);
+        PermissionFilter filter = new PermissionFilter(controls, expiry.accountId());
+        Holding best = order == null || limitExpiryIds.contains(expiry.eventId())
+                ? null
+                : findBestHolding(filter, order, expiry);
         if (best != null) {
             Set<Long> seconds = refusalSeconds.computeIfAbsent(best.book().instrumentId(), _ -> new HashSet<>());
             seconds.add(expiry.wallNanos() / SECOND_NANOS);
-            findings.verifyRule(
+            filter.verifyRule(
+                    findings,
                     Rule.REFUSAL_FETCHES_QUOTA,
                     seconds.size() <= MAX_REFUSAL_SECONDS,
                     () -> expiry + " repeats refusals that fetched nothing of " + best);
@@ -209,32 +228,44 @@ final class QuotaReachCheck implements SiteReplay.Listener {
     }
 
     private void checkRestingOrder(RestingOrder resting, HistoryEvent now) {
-        Holding best = findBestHolding(resting.order, now);
+        PermissionFilter filter = new PermissionFilter(controls, resting.accountId);
+        Holding best = findBestHolding(filter, resting.order, now);
         resting.crossedSeconds = best == null || !best.equals(resting.crossingHolding) ? 0 : resting.crossedSeconds + 1;
         resting.crossingHolding = best;
-        findings.verifyRule(
+        if (!linkHealth.isHealthy()) {
+            findings.recordWaiver(Rule.NO_FILLABLE_ORDER_RESTS);
+            return;
+        }
+        filter.verifyRule(
+                findings,
                 Rule.NO_FILLABLE_ORDER_RESTS,
                 resting.crossedSeconds <= MAX_CROSSED_SECONDS,
                 () -> resting.order + " still rests against " + best + " at " + now);
     }
 
     /** Returns the best holding that {@code order} could certainly obtain at the time of {@code event}, or null. */
-    private @Nullable Holding findBestHolding(Order order, HistoryEvent event) {
+    private @Nullable Holding findBestHolding(PermissionFilter filter, Order order, HistoryEvent event) {
         BookSide side = new BookSide(order.instrument().id(), order.side() == Side.BUY);
         NavigableSet<Holding> book = getBook(side);
-        while (!book.isEmpty()
-                && cancelTimestamps.getOrDefault(book.first().name(), Long.MAX_VALUE)
-                        < event.timestamp() + MAX_CANCEL_LEAD_NANOS) {
+        while (!book.isEmpty() && mayBeCancelled(book.first(), event)) {
             removeHolding(book.first().name());
         }
         boolean isHalted = haltedInstrumentIds.contains(side.instrumentId())
                 || haltedInstrumentIds.contains(Protocol.ALL_INSTRUMENTS);
-        return linkHealth.isHealthy()
-                        && !isHalted
-                        && !book.isEmpty()
-                        && book.first().rank() <= computeRank(side, order.price())
-                ? book.first()
-                : null;
+        if (!linkHealth.isHealthy() || isHalted) {
+            return null;
+        }
+        return book.stream()
+                .takeWhile(holding -> holding.rank() <= computeRank(side, order.price()))
+                .filter(holding -> !mayBeCancelled(holding, event)
+                        && filter.isAllowed(holding.name().accountId()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private boolean mayBeCancelled(Holding holding, HistoryEvent event) {
+        return cancelTimestamps.getOrDefault(holding.name(), Long.MAX_VALUE)
+                < event.timestamp() + MAX_CANCEL_LEAD_NANOS;
     }
 
     private void updateHolding(RequestName name, long price, long quantityChange) {

@@ -183,6 +183,8 @@ public enum Rule {
      * then.
      */
     DAILY_LIMIT_HOLDS("controls"),
+    /** An order expires as DAILY_VALUE_LIMIT only if its firm lacks room. */
+    DAILY_LIMIT_EXPIRY_IS_TRUE("controls"),
     /** After a limit is lowered below what the firm has used, no site that is not pending fills its orders. */
     LOWER_DAILY_LIMIT_STOPS_FILLS("controls"),
     /**
@@ -242,7 +244,7 @@ public enum Rule {
         this.promise = promise;
     }
 
-    String getPromise() {
+    public String getPromise() {
         return promise;
     }
 }

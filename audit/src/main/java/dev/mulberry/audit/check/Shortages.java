@@ -1,5 +1,6 @@
 package dev.mulberry.audit.check;
 
+import dev.mulberry.audit.record.Controls;
 import dev.mulberry.audit.record.HistoryEvent;
 import dev.mulberry.audit.record.Observation.Received;
 import dev.mulberry.client.model.Order;
@@ -13,8 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Recognizes the expiries for lack of quantity of orders that would have taken any size of any posting, on instruments
  * that were never halted.
  */
-record Shortages(
-        Map<Long, RequestTrace> tracesById, Set<Integer> haltedInstrumentIds, Set<Integer> restrictedAccountIds) {
+record Shortages(Map<Long, RequestTrace> tracesById, Set<Integer> haltedInstrumentIds, Controls controls) {
     /** The {@code reason} is SOLD_OUT or NO_LOCAL_QUOTA. */
     record Shortage(Order order, Reason reason) {
         boolean acceptsPrice(long price) {
@@ -27,7 +27,6 @@ record Shortages(
         RequestTrace trace = event.type().equals("ORDER_EXPIRED") ? tracesById.get(event.requestId()) : null;
         if (trace == null
                 || !(trace.getRequest() instanceof Order order)
-                || restrictedAccountIds.contains(event.accountId())
                 || RequestCheck.getMinQuantity(order) > 1
                 || haltedInstrumentIds.contains(order.instrument().id())) {
             return null;

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 
@@ -82,11 +83,17 @@ final class SoldOutCheck implements SiteReplay.Listener {
                     && cancelTimes.mayBeCancelled(postings.first().id(), event)) {
                 removePosting(postings.first().id());
             }
-            findings.verifyRule(
+            PermissionFilter filter = new PermissionFilter(shortages.controls(), event.accountId());
+            Optional<Posting> ignored = postings.stream()
+                    .takeWhile(posting -> shortage.acceptsPrice(posting.price()))
+                    .filter(posting -> !cancelTimes.mayBeCancelled(posting.id(), event)
+                            && filter.isAllowed(posting.id().accountId()))
+                    .findFirst();
+            filter.verifyRule(
+                    findings,
                     Rule.SOLD_OUT_IS_TRUE,
-                    postings.isEmpty()
-                            || !shortage.acceptsPrice(postings.first().price()),
-                    () -> event + " of " + shortage + " ignores " + postings.first());
+                    ignored.isEmpty(),
+                    () -> event + " of " + shortage + " ignores " + ignored);
         }
     }
 

@@ -4,6 +4,7 @@ import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.Trade;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Prices;
+import dev.mulberry.protocol.Protocol;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
@@ -17,11 +18,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
  * them.
  *
  * @param firmsByAccountId the accounts that trade under the controls; the name is empty for one without a firm
- * @param restrictedAccountIds the traders whose orders may pass over a posting because of a block or a daily limit
+ * @param changingPairs the firms that are blocked and unblocked during the run
  */
 public record Controls(
         Map<Integer, String> firmsByAccountId,
-        Set<Integer> restrictedAccountIds,
+        Set<FirmPair> changingPairs,
         Map<Integer, RiskLimits> riskLimitsByInstrumentId,
         List<Restriction> restrictions,
         List<DailyLimit> dailyLimits,
@@ -30,6 +31,8 @@ public record Controls(
         List<TradeRead> tradeReads) {
     /** Matches every account in a {@link Restriction}. */
     public static final String ANY_FIRM = "*";
+
+    public record FirmPair(String dealerFirm, String clientFirm) {}
 
     /** The inclusive limits of an instrument throughout the load. */
     public record RiskLimits(
@@ -67,6 +70,10 @@ public record Controls(
             EXHAUSTED_LIMIT,
             PRE_OPEN,
             CLOSED
+        }
+
+        public boolean isPermanentBlock() {
+            return cause == Cause.BLOCK && startWallNanos == 0 && sites.size() == Protocol.MAX_SITE_COUNT;
         }
     }
 

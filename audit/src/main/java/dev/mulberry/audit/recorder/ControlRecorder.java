@@ -4,6 +4,7 @@ import static dev.mulberry.audit.record.Controls.ANY_FIRM;
 
 import dev.mulberry.audit.record.Controls;
 import dev.mulberry.audit.record.Controls.DailyLimit;
+import dev.mulberry.audit.record.Controls.FirmPair;
 import dev.mulberry.audit.record.Controls.QuoteLimit;
 import dev.mulberry.audit.record.Controls.Restriction;
 import dev.mulberry.audit.record.Controls.Restriction.Cause;
@@ -25,6 +26,7 @@ import dev.mulberry.protocol.PriceType;
 import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Secrets;
+import dev.mulberry.protocol.Values;
 import dev.mulberry.server.config.ClusterConfiguration;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -80,6 +82,7 @@ final class ControlRecorder {
     private final String blockedFirm = namePrefix + "blocked";
     private final String risingLimitFirm = namePrefix + "rising-limit";
     private final String changingLimitFirm = namePrefix + "changing-limit";
+    private final String ampleLimitFirm = namePrefix + "ample-limit";
     private final String unrestrictedFirm = namePrefix + "unrestricted";
     private final List<Instrument> instruments = new ArrayList<>();
     private final List<RecordingSession> traders = new ArrayList<>();
@@ -108,7 +111,7 @@ final class ControlRecorder {
         List.of("", dualRoleFirm, blockedFirm, blockedFirm, changingLimitFirm, changingLimitFirm)
                 .forEach(firm -> addAccount(AccountRole.TRADER, firm, instruments));
         ALL_SITES.forEach(_ -> addAccount(AccountRole.TRADER, risingLimitFirm, instruments));
-        traders.forEach(trader -> controls.restrictedAccountIds().add(trader.getAccountId()));
+        ALL_SITES.forEach(_ -> addAccount(AccountRole.TRADER, ampleLimitFirm, instruments));
         addAccount(AccountRole.TRADER, unrestrictedFirm, instruments);
         unrestrictedTrader = traders.getLast();
 
@@ -206,15 +209,18 @@ final class ControlRecorder {
         List<CounterpartyDefinition> permissions = new ArrayList<>(List.of(
                 new CounterpartyDefinition(dualRoleFirm, blockedFirm, false),
                 new CounterpartyDefinition(allowListFirm, Protocol.ALL_FIRMS, false)));
-        List.of(blockedFirm, risingLimitFirm, changingLimitFirm, unrestrictedFirm)
+        List.of(blockedFirm, risingLimitFirm, changingLimitFirm, ampleLimitFirm, unrestrictedFirm)
                 .forEach(firm -> permissions.add(new CounterpartyDefinition(allowListFirm, firm, true)));
         administration.loadCounterparties(permissions).join();
         addPermanentBlock(dualRoleFirm, blockedFirm);
         addPermanentBlock(allowListFirm, dualRoleFirm);
         addPermanentBlock(allowListFirm, "");
+        controls.changingPairs()
+                .addAll(List.of(new FirmPair(protectedFirm, blockedFirm), new FirmPair(allowListFirm, blockedFirm)));
 
         createLimitChange(risingLimitFirm, LIMIT_INCREMENT).apply(0).join();
         createLimitChange(changingLimitFirm, HIGH_LIMIT).apply(0).join();
+        createLimitChange(ampleLimitFirm, Values.MAX_LIMIT).apply(0).join();
         protectedDealer
                 .setQuoteProtection(QUOTE_LIMIT.maxValue(), QUOTE_LIMIT.interval())
                 .join();

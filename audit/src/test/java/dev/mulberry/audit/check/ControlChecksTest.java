@@ -3,12 +3,16 @@ package dev.mulberry.audit.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.audit.record.Controls.Bust;
+import dev.mulberry.audit.record.Controls.FirmPair;
 import dev.mulberry.audit.record.Controls.Restriction.Cause;
 import dev.mulberry.audit.record.Observation;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.TradeStatus;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The valid records next to the corruptions of {@link FindingsTest}, and the further ways to break those rules. */
 class ControlChecksTest extends CheckFixture {
@@ -63,6 +67,48 @@ class ControlChecksTest extends CheckFixture {
         controls.addFillOfValue(SITE_C, 2);
         controls.addDailyLimit(5);
         assertThat(builder.findViolatedRules()).containsExactly(Rule.DAILY_LIMIT_HOLDS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2, '1 checked, 0 waived, 0 violated'",
+        "3, '0 checked, 1 waived, 0 violated'",
+        "3000, '1 checked, 0 waived, 1 violated'"
+    })
+    void judgesLimitExpiryByTheRoomThatWasLeft(long maxValue, String expectedCounts) {
+        controls.addDailyLimit(maxValue);
+        controls.addLimitExpiry(2);
+
+        assertThat(builder.readCounts(Rule.DAILY_LIMIT_EXPIRY_IS_TRUE)).isEqualTo(expectedCounts);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Blocked, '1 checked, 0 waived, 0 violated'",
+        "Changing, '0 checked, 1 waived, 0 violated'",
+        "Allowed, '1 checked, 0 waived, 1 violated'"
+    })
+    void limitedFirmMayPassOverOnlyBlockedPostings(String dealerFirm, String expectedCounts) {
+        controls.addDailyLimit(100);
+        controls.addPermanentBlock("Blocked");
+        builder.incidents.controls().changingPairs().add(new FirmPair("Changing", ""));
+        controls.passOverPostingOf(dealerFirm);
+
+        assertThat(builder.readCounts(Rule.FILL_FOLLOWS_PRIORITY)).isEqualTo(expectedCounts);
+    }
+
+    @Test
+    void rejectsFalseShortageOfLimitedFirm() {
+        controls.addDailyLimit(100);
+        expireOrderBesidePosting(/* localShare= */ 5, Reason.SOLD_OUT);
+
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.ORDER_TAKES_LOCAL_SHARE, Rule.SOLD_OUT_IS_TRUE);
+    }
+
+    @Test
+    void namesExpectedRulesThatMadeNoCheck() {
+        assertThat(builder.checkRecord().findUncheckedRules(Set.of(Rule.NO_OVERSELL, Rule.PRICE_IS_PROTECTED)))
+                .containsExactly(Rule.PRICE_IS_PROTECTED);
     }
 
     @Test

@@ -19,6 +19,7 @@ import dev.mulberry.audit.record.RecordedFields;
 import dev.mulberry.audit.record.ShardRecord.SessionLog;
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.FillBust;
+import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Party;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Report;
@@ -27,6 +28,7 @@ import dev.mulberry.protocol.ClientReference;
 import dev.mulberry.protocol.PriceType;
 import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Protocol;
+import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TradeStatus;
@@ -84,6 +86,38 @@ final class ControlRecordBuilder {
     void addDailyLimit(long maxValue) {
         controls.dailyLimits()
                 .add(new DailyLimit("", maxValue, controls.dailyLimits().isEmpty() ? 0 : builder.nowNanos));
+    }
+
+    void addLimitExpiry(long value) {
+        builder.expiryReason = Reason.DAILY_VALUE_LIMIT;
+        Order order = builder.sendOrder(SITE_A, value * QUANTITY_OF_VALUE_1);
+        builder.addEvent(builder.addUnshippedOrderReport(SITE_A, order, ReportType.EXPIRED, 0), "ORDER_EXPIRED");
+    }
+
+    /** Adds an older offer of another dealer of {@code firm}, of which site a holds all, and a fill of a later one. */
+    void passOverPostingOf(String firm) {
+        int accountId = 3;
+        controls.firmsByAccountId().put(accountId, firm);
+        builder.history.add(new HistoryEvent(
+                builder.allocateEventId(SITE_A),
+                ++builder.nowNanos,
+                builder.nowNanos,
+                "POSTED",
+                accountId,
+                ++builder.lastRequestId,
+                0,
+                0,
+                PRICE,
+                5,
+                RecordBuilder.createBookFields(0, 5),
+                null,
+                builder.history.size()));
+        addFillOfValue(SITE_A, 1);
+    }
+
+    void addPermanentBlock(String dealerFirm) {
+        controls.restrictions()
+                .add(new Restriction(Restriction.Cause.BLOCK, dealerFirm, "", Set.of(0, 1, 2), 0, Long.MAX_VALUE));
     }
 
     void protectDealer(long maxValue) {

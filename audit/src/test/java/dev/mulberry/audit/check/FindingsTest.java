@@ -200,6 +200,12 @@ class FindingsTest extends CheckFixture {
             case PRICE_BAND_HOLDS -> () -> addControls().setRiskLimits(RecordBuilder.PRICE + 1, 1);
             case MAX_ORDER_VALUE_HOLDS -> () -> addControls().addFillOfValue(SITE_B, 101);
             case DAILY_LIMIT_HOLDS -> () -> addControls().addDailyLimit(0);
+            case DAILY_LIMIT_EXPIRY_IS_TRUE ->
+                () -> {
+                    ControlRecordBuilder controls = addControls();
+                    controls.addDailyLimit(10_000);
+                    controls.addLimitExpiry(1);
+                };
             case QUOTE_PROTECTION_STOPS_FILLS ->
                 () -> {
                     ControlRecordBuilder controls = addControls();

@@ -80,6 +80,17 @@ final class RecordBuilder {
     long lastRequestId;
 
     List<Rule> findViolatedRules() {
+        return checkRecord().getViolatedRules();
+    }
+
+    /** Returns the numbers of checks, waivers and violations in the report's row of {@code rule}. */
+    String readCounts(Rule rule) {
+        return checkRecord()
+                .formatReport()
+                .replaceFirst("(?s).* " + rule + " +(\\d+) +(\\d+) +(\\d+)\\R.*", "$1 checked, $2 waived, $3 violated");
+    }
+
+    Findings checkRecord() {
         Findings findings = new Findings();
         findings.checkShard(new ShardRecord(sessions, history, historyReads, cutOffs, incidents));
         findings.checkDailyLimits(incidents.controls());
@@ -93,7 +104,7 @@ final class RecordBuilder {
                 new InstrumentRecord(new Instrument(0, "BOND", 0), instrumentRules, firstDelistedRequestId), history);
         findings.checkExportFiles(export);
         findings.checkPlacementStep(placementStep);
-        return findings.getViolatedRules();
+        return findings;
     }
 
     List<Long> listEventHashes() {

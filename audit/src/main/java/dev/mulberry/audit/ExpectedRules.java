@@ -1,0 +1,32 @@
+package dev.mulberry.audit;
+
+import dev.mulberry.audit.check.Rule;
+import dev.mulberry.audit.record.Incidents;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.Set;
+
+/** Selects the rules that must make a check in a run. */
+final class ExpectedRules {
+    private static final Set<Rule> LOST_SITE_RULES = EnumSet.of(Rule.CUT_OFF_IS_REPORTED, Rule.CUT_OFF_IS_EXACT);
+
+    private ExpectedRules() {}
+
+    /** Returns all rules but those of another feature, or of an incident that the run did not have. */
+    static Set<Rule> selectRules(Set<Feature> features, Incidents incidents) {
+        Set<Rule> rules = EnumSet.allOf(Rule.class);
+        Arrays.stream(Feature.values())
+                .filter(feature -> !features.contains(feature))
+                .forEach(feature -> rules.removeIf(rule -> rule.getPromise().equalsIgnoreCase(feature.name())));
+        if (incidents.retirements().isEmpty()) {
+            rules.removeAll(LOST_SITE_RULES);
+        }
+        if (incidents.siteUpgrades().isEmpty()) {
+            rules.remove(Rule.SITES_IMPORT_DURING_UPGRADE);
+        }
+        if (incidents.isolations().isEmpty()) {
+            rules.remove(Rule.CONFIRMATION_NEEDS_SECOND_SITE);
+        }
+        return rules;
+    }
+}
