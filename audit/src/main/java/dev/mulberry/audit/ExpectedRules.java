@@ -8,7 +8,12 @@ import java.util.Set;
 
 /** Selects the rules that must make a check in a run. */
 final class ExpectedRules {
-    private static final Set<Rule> LOST_SITE_RULES = EnumSet.of(Rule.CUT_OFF_IS_REPORTED, Rule.CUT_OFF_IS_EXACT);
+    private static final Set<Rule> LOST_SITE_RULES = EnumSet.of(
+            Rule.CONFIRMED_FILL_SURVIVES,
+            Rule.CUT_OFF_IS_REPORTED,
+            Rule.CUT_OFF_IS_EXACT,
+            Rule.LOST_ORDER_ENDS,
+            Rule.MINIMUM_SURVIVES_CUT_OFF);
 
     private ExpectedRules() {}
 
