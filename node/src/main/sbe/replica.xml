@@ -1,6 +1,6 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.mulberry.node.replica.codec" id="4"
-                   version="2" byteOrder="littleEndian" description="Leader announcements and state transfer">
+                   version="3" byteOrder="littleEndian" description="Leader announcements and state transfer">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -91,5 +91,19 @@
     <field name="fromIndex" id="2" type="int64"/>
     <field name="gapEndIndex" id="3" type="int64"/>
     <field name="runningHash" id="4" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="CoverageRequest" id="12" sinceVersion="3" description="Only within a site"/>
+
+  <sbe:message name="CoverageAnswer" id="13" sinceVersion="3" description="Only within a site">
+    <field name="includesEverySite" id="1" type="uint8"/>
+    <group name="ranges" id="2">
+      <field name="origin" id="3" type="uint8"/>
+      <field name="fromIndex" id="4" type="int64"/>
+      <field name="toIndex" id="5" type="int64"/>
+    </group>
+    <group name="sources" id="6">
+      <field name="nodeId" id="7" type="int32"/>
+    </group>
   </sbe:message>
 </sbe:messageSchema>

@@ -14,6 +14,9 @@ final class DiskSpaceMonitor implements PeriodicService {
     private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int RESERVED_BYTES = 1 << 30;
 
+    /** The fetch of old history stops above the reserve, so that it does not make the node refuse orders. */
+    private static final int MIN_FETCH_BYTES = RESERVED_BYTES + RESERVED_BYTES / 4;
+
     /** Imports make cancels final, so they may use half of the reserve. */
     private static final int MIN_IMPORT_BYTES = RESERVED_BYTES / 2;
 
@@ -58,6 +61,10 @@ final class DiskSpaceMonitor implements PeriodicService {
         node.getDisk()
                 .setDiskReserveExhausted(usableBytes < node.getSettings().scaleSize(MIN_OPTIONAL_SNAPSHOT_BYTES, 1));
         node.getDisk().setDiskNearlyFull(usableBytes < node.getSettings().scaleSize(RESERVED_BYTES, 1));
+        node.getDisk()
+                .setTransferBudgets(
+                        usableBytes - node.getSettings().scaleSize(MIN_FETCH_BYTES, 1),
+                        usableBytes - node.getSettings().scaleSize(MIN_OPTIONAL_SNAPSHOT_BYTES, 1));
         nextCheckNanos = loop.getTimeSource().getMonotonicNanos() + CHECK_INTERVAL_NANOS;
     }
 }

@@ -8,7 +8,8 @@ import java.util.List;
 /**
  * One group that has a leader, as the planners see it.
  *
- * @param upToDateNodeIds the members that keep up with the leader and hold the whole history
+ * @param upToDateNodeIds the members that keep up with the leader, and with the history that their site has fetched
+ * @param completeNodeIds those of them that hold every event that any member holds
  * @param followingNodeIds the members that keep up with the leader, with or without the history
  * @param load a positive weight; see {@link LoadEstimator}
  * @param longTermLoad the same over a longer time, by which replicas are balanced
@@ -18,11 +19,22 @@ record GroupView(
         int leaderId,
         Configuration members,
         List<Integer> upToDateNodeIds,
+        List<Integer> completeNodeIds,
         List<Integer> followingNodeIds,
+        long historyBytes,
         double load,
         double longTermLoad) {
     GroupView withLongTermLoad() {
-        return new GroupView(group, leaderId, members, upToDateNodeIds, followingNodeIds, longTermLoad, longTermLoad);
+        return new GroupView(
+                group,
+                leaderId,
+                members,
+                upToDateNodeIds,
+                completeNodeIds,
+                followingNodeIds,
+                historyBytes,
+                longTermLoad,
+                longTermLoad);
     }
 
     /** The control group has almost no load, and moving it would interrupt the planning itself. */
@@ -32,6 +44,10 @@ record GroupView(
 
     List<Integer> getUpToDateVoters() {
         return members.voters().stream().filter(upToDateNodeIds::contains).toList();
+    }
+
+    List<Integer> getCompleteVoters() {
+        return members.voters().stream().filter(completeNodeIds::contains).toList();
     }
 
     Step createStep(Action action, int subjectId) {

@@ -22,6 +22,14 @@ final class MembershipDiagnosis {
             problems.add(smallGroupCount + " groups of its site have fewer voters than replica_count "
                     + site.replicaCount() + ". They grow once that many nodes are in service.");
         }
+        long blockedGroupCount = site.groups().stream()
+                .filter(group -> lacksSpaceToMove(site, group))
+                .count();
+        if (blockedGroupCount > 0) {
+            problems.add(
+                    blockedGroupCount
+                            + " shards of its site need a new replica, but no other node has the disk space for their history. Add space or a node.");
+        }
         problems.addAll(listZoneProblems(site));
         Map<Integer, GroupView> groupsById =
                 site.groups().stream().collect(Collectors.toMap(GroupView::group, group -> group));
@@ -41,6 +49,20 @@ final class MembershipDiagnosis {
             }
         });
         return problems;
+    }
+
+    private static boolean lacksSpaceToMove(SiteView site, GroupView group) {
+        List<NodeView> targets = site.nodes().stream()
+                .filter(node -> node.state() == NodeState.ACTIVE
+                        && node.liveness() == NodeView.Liveness.RUNNING
+                        && !group.members().isMember(node.nodeId()))
+                .toList();
+        boolean needsReplica = site.lacksVoters(group)
+                || group.members().voters().stream().map(site::getNode).anyMatch(NodeView::needsEvacuation);
+        return needsReplica
+                && !site.isMoving(group)
+                && !targets.isEmpty()
+                && targets.stream().noneMatch(node -> node.hasSpaceFor(group, 0));
     }
 
     /** A site with fewer than three zones always depends on one, which is then no news. */

@@ -1,5 +1,6 @@
 package dev.mulberry.node.placement;
 
+import dev.mulberry.node.replica.HistoryCoverage;
 import dev.mulberry.node.replica.ReplicaStatus;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.raft.RaftStatus;
@@ -15,7 +16,9 @@ import java.util.List;
  * @param catchingUp whether it is importing another site's backlog
  * @param saturated whether a thread of its order path has almost no idle time
  * @param certificateExpired whether it can only keep the connections that it has
- * @param caughtUpGroups the groups whose log and history it holds in full
+ * @param spareBytes the disk space that it has for the history of new replicas
+ * @param caughtUpGroups the groups in which it has recovered and caught up
+ * @param completeGroups those of them in which no member holds an event that it lacks
  */
 record NodeReport(
         boolean healthy,
@@ -26,7 +29,9 @@ record NodeReport(
         boolean saturated,
         boolean certificateExpired,
         int shardLoopCount,
+        long spareBytes,
         List<Integer> caughtUpGroups,
+        List<Integer> completeGroups,
         List<LedGroup> ledGroups) {
     /** A group that the node leads. See {@link RaftStatus} and {@link ReplicaStatus} for the components. */
     record LedGroup(
@@ -35,7 +40,8 @@ record NodeReport(
             List<Integer> voters,
             List<Integer> learners,
             List<Integer> upToDateNodeIds,
-            long appliedBytes) {
+            long appliedBytes,
+            long historyBytes) {
         static LedGroup of(ReplicaStatus status) {
             RaftStatus raft = status.raft();
             return new LedGroup(
@@ -44,7 +50,8 @@ record NodeReport(
                     raft.configuration().voters(),
                     raft.configuration().learners(),
                     raft.upToDateNodeIds(),
-                    status.appliedBytes());
+                    status.appliedBytes(),
+                    status.historyBytes());
         }
     }
 
@@ -59,8 +66,13 @@ record NodeReport(
                 saturated,
                 node.getHealth().isCertificateExpired(),
                 node.getSettings().shardLoopCount(),
+                node.getDisk().getSpareBytes(),
                 statuses.stream()
                         .filter(ReplicaStatus::isCaughtUp)
+                        .map(ReplicaStatus::group)
+                        .toList(),
+                statuses.stream()
+                        .filter(status -> status.isCaughtUp() && status.historyCoverage() == HistoryCoverage.COMPLETE)
                         .map(ReplicaStatus::group)
                         .toList(),
                 statuses.stream()

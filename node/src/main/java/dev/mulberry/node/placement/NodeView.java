@@ -5,6 +5,7 @@ package dev.mulberry.node.placement;
  *
  * @param stable whether it has been healthy for long enough to be given more work
  * @param stableAsFollower like {@code stable}, but ignoring its links to other sites, which a follower does not need
+ * @param spareBytes the disk space that it has for the history of new replicas; negative if it fetches none
  */
 record NodeView(
         int nodeId,
@@ -15,7 +16,8 @@ record NodeView(
         boolean servingClients,
         boolean certificateExpired,
         boolean diskNearlyFull,
-        int shardLoopCount) {
+        int shardLoopCount,
+        long spareBytes) {
     /** How long a node has not answered. */
     enum Liveness {
         RUNNING,
@@ -34,6 +36,11 @@ record NodeView(
     /** Returns whether it can take a replica that a group lacks or must evacuate. */
     boolean acceptsRepair() {
         return state == NodeState.ACTIVE && liveness == Liveness.RUNNING && stableAsFollower;
+    }
+
+    /** Returns whether the history of {@code group} fits beside {@code incomingBytes} of other groups. */
+    boolean hasSpaceFor(GroupView group, long incomingBytes) {
+        return !group.isShard() || group.historyBytes() + incomingBytes <= spareBytes;
     }
 
     boolean isDown() {

@@ -6,7 +6,9 @@ import dev.mulberry.node.placement.codec.Action;
 import dev.mulberry.node.runtime.Zones;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -28,11 +30,15 @@ final class ReplicaPlanner {
     private final List<GroupView> unmovedGroups = new ArrayList<>();
     private final List<Step> steps = new ArrayList<>();
 
+    /** By node, the size of the histories that it is copying. */
+    private final Map<Integer, Long> incomingBytesByNodeId = new HashMap<>();
+
     private ReplicaPlanner(SiteView site) {
         this.site = site;
         loads = new LoadTable(site);
         for (GroupView group : site.groups()) {
             group.members().getMembers().forEach(nodeId -> loads.addGroup(group, nodeId));
+            group.members().learners().forEach(nodeId -> reserveSpace(group, nodeId));
         }
     }
 
@@ -64,9 +70,14 @@ final class ReplicaPlanner {
             }
             Move move = picked.get();
             loads.recordMove(move);
+            reserveSpace(move.group(), move.targetId());
             unmovedGroups.remove(move.group());
             steps.add(move.group().createStep(Action.ADD_LEARNER, move.targetId()));
         }
+    }
+
+    private void reserveSpace(GroupView group, int nodeId) {
+        incomingBytesByNodeId.merge(nodeId, group.historyBytes(), Long::sum);
     }
 
     /** Balancing is optional, so it waits until all loads are known and leaves degraded groups alone. */
@@ -84,7 +95,7 @@ final class ReplicaPlanner {
 
     private boolean isHealthy(GroupView group) {
         return group.members().voters().stream()
-                .allMatch(voterId -> group.upToDateNodeIds().contains(voterId)
+                .allMatch(voterId -> group.completeNodeIds().contains(voterId)
                         && site.getNode(voterId).acceptsWork());
     }
 
@@ -101,6 +112,7 @@ final class ReplicaPlanner {
     private Optional<Move> findBestMove(GroupView group, Predicate<NodeView> targetFilter) {
         return site.nodes().stream()
                 .filter(node -> targetFilter.test(node) && !group.members().isMember(node.nodeId()))
+                .filter(node -> node.hasSpaceFor(group, incomingBytesByNodeId.getOrDefault(node.nodeId(), 0L)))
                 .map(node -> new Move(group, pickDepartingVoter(group, List.of(node.nodeId())), node.nodeId()))
                 .filter(this::keepsZonesApart)
                 .min(Comparator.comparing((Move move) -> !isRepair(move))
@@ -150,7 +162,12 @@ final class ReplicaPlanner {
 
     private void continueMove(GroupView group, int learnerId) {
         NodeView learner = site.getNode(learnerId);
-        if (learner.needsEvacuation() || learner.liveness() == Liveness.DOWN || learner.state() == NodeState.DRAINING) {
+        boolean isComplete = group.completeNodeIds().contains(learnerId);
+        boolean lacksSpace = learner.spareBytes() < 0 && group.isShard() && !isComplete;
+        if (learner.needsEvacuation()
+                || learner.liveness() == Liveness.DOWN
+                || learner.state() == NodeState.DRAINING
+                || lacksSpace) {
             loads.removeGroup(group, learnerId);
             steps.add(group.createStep(Action.REMOVE_MEMBER, learnerId));
             return;
@@ -162,9 +179,9 @@ final class ReplicaPlanner {
         boolean mayFetchHistoryAsVoter = isDepartingDown
                 && site.getNode(departingId).isDown()
                 && !site.lacksVoters(group)
-                && !group.getUpToDateVoters().isEmpty()
+                && !group.getCompleteVoters().isEmpty()
                 && group.followingNodeIds().contains(learnerId);
-        if (!group.upToDateNodeIds().contains(learnerId) && !mayFetchHistoryAsVoter) {
+        if (!isComplete && !mayFetchHistoryAsVoter) {
             return;
         }
         // A surplus voter lets one more failure stop the group: that of any node if the departing voter is down, and
@@ -198,7 +215,7 @@ final class ReplicaPlanner {
      * may hold what they lack.
      */
     private static boolean keepsHistoryCopies(GroupView group, int departingId) {
-        List<Integer> completeIds = group.getUpToDateVoters();
+        List<Integer> completeIds = group.getCompleteVoters();
         return completeIds.contains(departingId)
                 ? completeIds.containsAll(group.followingNodeIds()) && completeIds.size() > 1
                 : !completeIds.isEmpty();

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Turns successive surveys into {@link SiteView}s. It remembers only loads and how long nodes have been up or down. */
@@ -81,7 +82,8 @@ final class SiteMonitor {
                     report.servingClients(),
                     report.certificateExpired(),
                     report.diskNearlyFull(),
-                    report.shardLoopCount());
+                    report.shardLoopCount(),
+                    report.spareBytes());
         }
         Liveness liveness = silentNanos >= DOWN_NANOS ? Liveness.DOWN : Liveness.SUSPECTED;
         return new NodeView(
@@ -93,26 +95,34 @@ final class SiteMonitor {
                 false,
                 false,
                 false,
-                1);
+                1,
+                0);
     }
 
     private GroupView observeGroup(int leaderId, LedGroup group, Map<Integer, NodeReport> reports, long nowNanos) {
-        List<Integer> upToDateNodeIds = group.upToDateNodeIds().stream()
-                .filter(nodeId -> {
-                    NodeReport report = reports.get(nodeId);
-                    return report != null && report.caughtUpGroups().contains(group.group());
-                })
-                .toList();
         LoadEstimator estimator = estimatorsByGroup.computeIfAbsent(group.group(), _ -> new LoadEstimator());
         double load = estimator.estimateLoad(leaderId, group.appliedBytes(), nowNanos);
         return new GroupView(
                 group.group(),
                 leaderId,
                 new Configuration(group.voters(), group.learners()),
-                upToDateNodeIds,
+                selectMembers(group, reports, NodeReport::caughtUpGroups),
+                selectMembers(group, reports, NodeReport::completeGroups),
                 group.upToDateNodeIds(),
+                group.historyBytes(),
                 load,
                 estimator.getLongTermLoad());
+    }
+
+    /** Returns the members that keep up with the leader, and whose own report lists the group. */
+    private static List<Integer> selectMembers(
+            LedGroup group, Map<Integer, NodeReport> reports, Function<NodeReport, List<Integer>> groupsOfReport) {
+        return group.upToDateNodeIds().stream()
+                .filter(nodeId -> {
+                    NodeReport report = reports.get(nodeId);
+                    return report != null && groupsOfReport.apply(report).contains(group.group());
+                })
+                .toList();
     }
 
     /** Returns for how long {@code condition} has held for a node without interruption. */

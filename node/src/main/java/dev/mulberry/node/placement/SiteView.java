@@ -44,7 +44,7 @@ record SiteView(Topology topology, List<NodeView> nodes, List<GroupView> groups,
                 return node;
             }
         }
-        return new NodeView(nodeId, NodeState.REMOVED, Liveness.LOST, false, false, false, false, false, 1);
+        return new NodeView(nodeId, NodeState.REMOVED, Liveness.LOST, false, false, false, false, false, 1, 0);
     }
 
     int getExpectedVoterCount(GroupView group) {
@@ -78,19 +78,25 @@ record SiteView(Topology topology, List<NodeView> nodes, List<GroupView> groups,
                                 node.servingClients(),
                                 node.certificateExpired(),
                                 false,
-                                node.shardLoopCount()))
+                                node.shardLoopCount(),
+                                node.diskNearlyFull() ? Long.MAX_VALUE : node.spareBytes()))
                 .toList();
         List<GroupView> recoveredGroups = groups.stream()
-                .map(group -> new GroupView(
-                        group.group(),
-                        group.leaderId(),
-                        group.members(),
-                        group.members().getMembers().stream()
-                                .filter(nodeId -> !getNode(nodeId).isDown())
-                                .toList(),
-                        group.followingNodeIds(),
-                        group.load(),
-                        group.longTermLoad()))
+                .map(group -> {
+                    List<Integer> runningIds = group.members().getMembers().stream()
+                            .filter(nodeId -> !getNode(nodeId).isDown())
+                            .toList();
+                    return new GroupView(
+                            group.group(),
+                            group.leaderId(),
+                            group.members(),
+                            runningIds,
+                            runningIds,
+                            group.followingNodeIds(),
+                            group.historyBytes(),
+                            group.load(),
+                            group.longTermLoad());
+                })
                 .toList();
         return new SiteView(topology, recoveredNodes, recoveredGroups, leaderlessGroupCount);
     }

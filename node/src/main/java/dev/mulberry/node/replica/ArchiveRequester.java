@@ -2,67 +2,74 @@ package dev.mulberry.node.replica;
 
 import dev.mulberry.node.replica.TransferMessage.ArchiveRequest;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
-/** Asks the peers' archives for expired events of a gap, and decides when none is going to supply them. */
+/** Asks the sources' archives for expired events of gaps, and records which sources cannot supply which gap. */
 final class ArchiveRequester {
-    private static final int REQUESTS_PER_PEER = 4;
+    /** A source that has the event with {@code index} neither in its history nor in its archive. */
+    private record Refusal(int sourceId, int origin, long index) {}
 
     private final Replica replica;
+    private final ReplicaHistory history;
     private final HistoryFetcher fetcher;
+    private final Set<Refusal> refusals = new HashSet<>();
+    private final Map<PeerLog, Long> requestedIndexes = new HashMap<>();
 
-    /**
-     * A peer counts once in each of the fetcher's rounds, so that one that refuses quickly does not use up a silent
-     * one's requests.
-     */
-    private final Map<Integer, Integer> requestCountsByOrigin = new HashMap<>();
+    /** The next request is for a later gap, so that one that no archive has hides no other. */
+    private final Map<PeerLog, Long> lastRefusedIndexes = new HashMap<>();
 
-    private final Map<PeerLog, Long> lastRequestRounds = new HashMap<>();
-
-    /**
-     * The peers whose archives were asked for the start of a gap, and whether each has said that it lacks the events.
-     */
-    private final Map<PeerLog, Boolean> refusals = new HashMap<>();
-
-    ArchiveRequester(Replica replica, HistoryFetcher fetcher) {
+    ArchiveRequester(Replica replica, ReplicaHistory history, HistoryFetcher fetcher) {
         this.replica = replica;
+        this.history = history;
         this.fetcher = fetcher;
     }
 
-    /**
-     * Asks a peer's archive for {@code range}, or returns false once too many such requests have brought no events.
-     *
-     * @param requiresRefusals whether to go on while an archive that was asked has not answered, because the site has
-     *     no other copy
-     */
-    boolean tryRequestRange(int peerId, HistoryRange range, boolean requiresRefusals) {
-        int origin = range.origin();
-        PeerLog peerLog = new PeerLog(peerId, origin);
-        refusals.putIfAbsent(peerLog, false);
-        boolean awaitsAnswer = requiresRefusals
-                && fetcher.listSourceIds().stream()
-                        .anyMatch(sourceId -> !refusals.getOrDefault(new PeerLog(sourceId, origin), true));
-        int peerCount = Math.max(
-                replica.getPeerIds().size(),
-                replica.getCrossSiteTransfers().getSourceIds().size());
-        Long lastRound = lastRequestRounds.put(peerLog, fetcher.getRoundCount());
-        boolean isRepeated = lastRound != null && lastRound == fetcher.getRoundCount();
-        int requestCount = requestCountsByOrigin.merge(origin, isRepeated ? 0 : 1, Integer::sum);
-        if (!awaitsAnswer && requestCount > REQUESTS_PER_PEER * peerCount) {
-            return false;
+    /** Asks the archive of {@code sourceId} for one of {@code gaps}, which are of one log and oldest first. */
+    void requestGap(int sourceId, List<HistoryRange> gaps) {
+        PeerLog sourceLog = new PeerLog(sourceId, gaps.getFirst().origin());
+        HistoryRange range = gaps.stream()
+                .filter(gap -> gap.fromIndex() > lastRefusedIndexes.getOrDefault(sourceLog, 0L))
+                .findFirst()
+                .orElse(gaps.getFirst());
+        if (range.equals(gaps.getFirst())) {
+            lastRefusedIndexes.remove(sourceLog);
         }
-        fetcher.onArchiveRequested(peerId, range);
-        replica.sendTransferMessage(peerId, new ArchiveRequest(range));
-        return true;
+        requestedIndexes.put(sourceLog, range.fromIndex());
+        fetcher.onArchiveRequested(sourceId, range);
+        replica.sendTransferMessage(sourceId, new ArchiveRequest(range));
     }
 
-    void onRefusal(int peerId, int origin) {
-        refusals.replace(new PeerLog(peerId, origin), true);
-        fetcher.onRefusal(peerId, origin);
+    void onArchiveMissing(int sourceId, int origin) {
+        PeerLog sourceLog = new PeerLog(sourceId, origin);
+        Long index = requestedIndexes.remove(sourceLog);
+        if (index != null) {
+            lastRefusedIndexes.put(sourceLog, index);
+            recordRefusal(sourceId, origin, index);
+        }
+        fetcher.onRefusal(sourceId, origin);
     }
 
-    void resetRequests(int origin) {
-        requestCountsByOrigin.remove(origin);
-        refusals.keySet().removeIf(peerLog -> peerLog.origin() == origin);
+    /** Keeps only the refusals of a gap's first event. */
+    void recordRefusal(int sourceId, int origin, long index) {
+        List<HistoryRange> gaps = history.listGaps();
+        refusals.add(new Refusal(sourceId, origin, index));
+        refusals.removeIf(refusal ->
+                gaps.stream().noneMatch(gap -> gap.origin() == refusal.origin() && gap.fromIndex() == refusal.index()));
+    }
+
+    /** Returns whether each member, and each current source at another site, has refused the start of {@code gap}. */
+    boolean isRefusedBySources(HistoryRange gap) {
+        return fetcher.listSourceIds().stream()
+                .allMatch(sourceId -> refusals.contains(new Refusal(sourceId, gap.origin(), gap.fromIndex())));
+    }
+
+    /** Like {@link #isRefusedBySources}, but false while a site that is not retired cannot be asked. */
+    boolean isRefusedByEverySite(HistoryRange gap) {
+        return (history.getOriginCount() == 1
+                        || replica.getCrossSiteTransfers().getSources().includesEverySite())
+                && isRefusedBySources(gap);
     }
 }

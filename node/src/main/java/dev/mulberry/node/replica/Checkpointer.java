@@ -117,10 +117,10 @@ final class Checkpointer {
     }
 
     /**
-     * Retention runs after a checkpoint. On a nearly full disk the log takes no orders, and would never make one due.
+     * Retention runs after a checkpoint. On a nearly full disk neither orders nor fetched events would make one due.
      */
     private Optional<Replica> findReplicaToArchive(long nowNanos) {
-        if (!node.getDisk().isDiskNearlyFull()
+        if (node.getDisk().getSpareBytes() >= 0
                 || node.getDisk().isDiskReserveExhausted()
                 || node.getSettings().historyRetention().isZero()) {
             return Optional.empty();

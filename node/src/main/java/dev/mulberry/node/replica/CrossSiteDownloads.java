@@ -2,7 +2,6 @@ package dev.mulberry.node.replica;
 
 import dev.mulberry.node.reference.RestrictionVersion;
 import dev.mulberry.storage.snapshot.SnapshotStore;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -11,11 +10,8 @@ public interface CrossSiteDownloads {
     /** Another site's state, with the versions of its node's reference data at some time after the snapshot. */
     record DonorState<T>(T state, long referenceVersion, RestrictionVersion restrictions) {}
 
-    /**
-     * Sets the nodes of other sites that may be asked for history. None may belong to a retired site, whose log can
-     * differ.
-     */
-    void setSourceIds(List<Integer> nodeIds);
+    /** Sets the sources of this leadership. */
+    void setSources(CrossSiteSources sources);
 
     /**
      * Starts to download the snapshot of {@code nodeId}, or returns false if the loop has too many transfers.

@@ -8,14 +8,15 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the leader of a shard at a replacement site fetches from the other sites' leaders: one snapshot, and the history
- * before it.
+ * What a replica fetches from the other sites' leaders: the history that its site lacks and, at a replacement site, one
+ * snapshot.
  */
 public final class CrossSiteTransfers implements CrossSiteDownloads {
     private final Replica replica;
     private final ReplicaHost host;
     private final SnapshotFile snapshotFile;
-    private List<Integer> sourceIds = List.of();
+    private CrossSiteSources ownSources = CrossSiteSources.NONE;
+    private CrossSiteSources relayedSources = CrossSiteSources.NONE;
     private @Nullable SnapshotDownload download;
 
     /** Tells the result of a cancelled download from that of the current one. */
@@ -28,8 +29,8 @@ public final class CrossSiteTransfers implements CrossSiteDownloads {
     }
 
     @Override
-    public void setSourceIds(List<Integer> nodeIds) {
-        sourceIds = nodeIds;
+    public void setSources(CrossSiteSources sources) {
+        ownSources = sources;
     }
 
     @Override
@@ -62,8 +63,21 @@ public final class CrossSiteTransfers implements CrossSiteDownloads {
         downloadCount++;
     }
 
+    /** Lets a follower use the sources of its leader. */
+    void setRelayedSources(CrossSiteSources sources) {
+        relayedSources = sources;
+    }
+
+    CrossSiteSources getOwnSources() {
+        return ownSources;
+    }
+
+    CrossSiteSources getSources() {
+        return replica.isLeader() ? ownSources : relayedSources;
+    }
+
     List<Integer> getSourceIds() {
-        return sourceIds;
+        return getSources().nodeIds();
     }
 
     boolean hasDownload() {

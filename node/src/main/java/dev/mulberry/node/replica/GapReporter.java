@@ -1,5 +1,6 @@
 package dev.mulberry.node.replica;
 
+import dev.mulberry.node.runtime.DiskSpaceState;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.storage.history.HistoryGap;
 import dev.mulberry.storage.history.ShardHistory;
@@ -13,8 +14,20 @@ final class GapReporter {
     private final int group;
     private final ReplicaHistory history;
     private final LogStartSurvey startSurvey;
+    private final CoverageSurvey survey;
+    private final ArchiveRequester archiveRequester;
+    private final DiskSpaceState disk;
 
-    GapReporter(int group, ReplicaHistory history, LogStartSurvey startSurvey) {
+    GapReporter(
+            int group,
+            ReplicaHistory history,
+            LogStartSurvey startSurvey,
+            CoverageSurvey survey,
+            ArchiveRequester archiveRequester,
+            DiskSpaceState disk) {
+        this.survey = survey;
+        this.archiveRequester = archiveRequester;
+        this.disk = disk;
         this.group = group;
         this.history = history;
         this.startSurvey = startSurvey;
@@ -37,23 +50,36 @@ final class GapReporter {
     private Optional<StorageFault> describeGap(int origin, HistoryGap gap) {
         String events = "events " + gap.getFirstIndex() + " to " + gap.last().index() + " of "
                 + ShardHistory.formatDirectory(group, origin);
-        return switch (gap.cause()) {
-            case DAMAGED ->
-                describeDamage(origin, events)
-                        .map(description -> new StorageFault(StorageFault.Kind.HISTORY_DAMAGED, description));
-            case DEFERRED ->
-                Optional.of(
-                        new StorageFault(
-                                StorageFault.Kind.HISTORY_INCOMPLETE,
-                                events
-                                        + " precede the snapshot that it started from, and it is fetching them. Until it has them, replace no other disk of the site."));
-            case INHERITED ->
-                Optional.of(
-                        new StorageFault(
-                                StorageFault.Kind.HISTORY_INCOMPLETE,
-                                events
-                                        + " precede the snapshot that its site started from, and it is fetching them. Until it has them, read older history at another site, and keep that site's disks."));
-        };
+        if (gap.cause() == HistoryGap.Cause.DAMAGED) {
+            return describeDamage(origin, events)
+                    .map(description -> new StorageFault(StorageFault.Kind.HISTORY_DAMAGED, description));
+        }
+        if (archiveRequester.isRefusedByEverySite(HistoryRange.ofGap(origin, gap))) {
+            return Optional.of(
+                    new StorageFault(
+                            StorageFault.Kind.HISTORY_MISSING,
+                            events
+                                    + " are missing, and no other node or site supplies them. If they were archived, put the files back into archive/ of a node that archived them, or set history_retention_hours for this node."));
+        }
+        boolean isInherited = gap.cause() == HistoryGap.Cause.INHERITED;
+        String remedy = isInherited
+                ? "read older history at another site, and keep that site's disks."
+                : "replace no other disk of the site.";
+        return Optional.of(new StorageFault(
+                StorageFault.Kind.HISTORY_INCOMPLETE,
+                events + " precede the snapshot that " + (isInherited ? "its site" : "it") + " started from, and "
+                        + describeFetch() + ". Until it has them, " + remedy));
+    }
+
+    private String describeFetch() {
+        if (disk.getSpareBytes() <= 0) {
+            return "its disk has no space for them. Free or add space";
+        }
+        List<String> silentNames =
+                survey.listSilentMembers().stream().map(NodeId::formatName).toList();
+        return silentNames.isEmpty()
+                ? "it is fetching them"
+                : "it is fetching them, without an answer from " + String.join(" and ", silentNames);
     }
 
     private Optional<String> describeDamage(int origin, String events) {

@@ -8,6 +8,7 @@ import dev.mulberry.storage.history.ShardHistory;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Orders the fetches of a history that starts at a snapshot. Shipping, failovers and resends read recent events, so
@@ -38,14 +39,23 @@ final class GapSchedule {
         archivedIndexes[origin] = Math.max(archivedIndexes[origin], index);
     }
 
-    /** Returns the ranges to fetch for the gaps that are no damage, newest first. */
+    boolean isArchivedByPeer(HistoryRange gap) {
+        return gap.fromIndex() <= archivedIndexes[gap.origin()];
+    }
+
+    /**
+     * Returns the ranges to fetch for the gaps that are no damage, newest first. Each whole gap follows, for a source
+     * that has its start and lacks its anchor.
+     */
     List<HistoryRange> listRanges(ShardHistory files) {
         List<Fetch> fetches = new ArrayList<>();
+        List<HistoryRange> wholeGaps = new ArrayList<>();
         for (int origin = 0; origin < anchorIndexes.length; origin++) {
             OriginLog log = files.getLog(origin);
             boolean mayHaveAnchor = true;
             for (HistoryGap gap : log.getGaps().reversed()) {
                 if (gap.cause() != HistoryGap.Cause.DAMAGED) {
+                    wholeGaps.add(HistoryRange.ofGap(origin, gap));
                     long laterEventCount = log.getLastIndex() - gap.last().index();
                     long rangeEventCount = Math.max(minRangeEventCount, laterEventCount);
                     long fromIndex = gap.getFirstIndex();
@@ -62,7 +72,9 @@ final class GapSchedule {
             }
         }
         fetches.sort(Comparator.comparingLong(Fetch::laterEventCount));
-        return fetches.stream().map(Fetch::range).toList();
+        return Stream.concat(fetches.stream().map(Fetch::range), wholeGaps.stream())
+                .distinct()
+                .toList();
     }
 
     /** Splits the gap of {@code log} at {@code event}, and returns true, if that is the requested anchor. */
@@ -80,10 +92,10 @@ final class GapSchedule {
      * towards that position, so an anchor just before it would be the last event to become available.
      */
     void splitAtPeerGapEnd(int origin, OriginLog log, IndexAndHash position) {
-        if (log.getGaps().stream()
-                .anyMatch(gap -> gap.cause() != HistoryGap.Cause.DAMAGED
-                        && gap.contains(position.index())
-                        && position.index() < gap.last().index())) {
+        if (!log.isStartUnknown()
+                && log.getGaps().stream()
+                        .anyMatch(gap -> gap.contains(position.index())
+                                && position.index() < gap.last().index())) {
             anchorIndexes[origin] = 0;
             log.splitGap(position);
         }

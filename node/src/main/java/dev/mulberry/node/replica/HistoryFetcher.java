@@ -17,7 +17,7 @@ final class HistoryFetcher {
     /** A range may take days, so the more urgent ones that had no source are requested again at this interval. */
     private static final long MAX_ROUND_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    /** While every source refuses, rounds start at this interval. */
+    /** While every source refuses, rounds start at this interval, or at an eighth of the time since the last page. */
     private static final long MIN_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final Replica replica;
@@ -32,7 +32,10 @@ final class HistoryFetcher {
     private @Nullable HistoryRange advancedRange;
 
     private int preferredSourceId = RaftGroup.NO_NODE;
-    private long roundCount;
+
+    /** The start of the first round since the missing ranges last changed. */
+    private long progressNanos = Long.MAX_VALUE;
+
     private long roundEndNanos = Long.MIN_VALUE;
     private long nextRoundNanos = Long.MIN_VALUE;
     private long requestDeadlineNanos = Long.MIN_VALUE;
@@ -48,10 +51,6 @@ final class HistoryFetcher {
 
     boolean isAwaitingAnswer() {
         return pendingAttempt != null;
-    }
-
-    long getRoundCount() {
-        return roundCount;
     }
 
     /** Returns the members of the group and the sources at other sites. The last one to deliver a page comes first. */
@@ -113,6 +112,7 @@ final class HistoryFetcher {
 
     /** Schedules the next request, because the missing ranges have changed. */
     void onProgress() {
+        progressNanos = Long.MAX_VALUE;
         if (pendingAttempt != null) {
             advancedRange = pendingAttempt.range();
             pendingAttempt = null;
@@ -158,8 +158,8 @@ final class HistoryFetcher {
 
     private void startRound(List<HistoryRange> ranges, long nowNanos) {
         rotation.startRound(ranges);
-        roundCount++;
-        nextRoundNanos = nowNanos + MIN_ROUND_NANOS;
+        progressNanos = Math.min(progressNanos, nowNanos);
+        nextRoundNanos = nowNanos + Math.clamp((nowNanos - progressNanos) / 8, MIN_ROUND_NANOS, MAX_ROUND_NANOS / 2);
         roundEndNanos = nowNanos + MAX_ROUND_NANOS;
     }
 

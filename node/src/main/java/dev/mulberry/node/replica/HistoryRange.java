@@ -8,6 +8,10 @@ record HistoryRange(int origin, long fromIndex, long toIndex) {
         return new HistoryRange(origin, gap.getFirstIndex(), gap.last().index());
     }
 
+    boolean overlaps(HistoryRange other) {
+        return origin == other.origin && fromIndex <= other.toIndex && other.fromIndex <= toIndex;
+    }
+
     /** Returns whether both ranges end at one event, as a range and its unfetched remainder do. */
     boolean hasSameEnd(HistoryRange other) {
         return origin == other.origin && toIndex == other.toIndex;

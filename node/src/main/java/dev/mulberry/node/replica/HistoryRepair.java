@@ -5,6 +5,7 @@ import dev.mulberry.node.replica.TransferMessage.HistoryData;
 import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
 import dev.mulberry.node.replica.TransferMessage.HistoryMissing;
 import dev.mulberry.node.replica.TransferMessage.HistoryUnavailable;
+import dev.mulberry.node.runtime.DiskSpaceState;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.storage.history.HistoryEvent;
@@ -21,8 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lists the events that a replica's history lacks, and applies the peers' answers: it stores the events, or skips those
- * that have expired.
+ * Lists the events that a replica's history lacks, and applies the sources' answers: it stores the events or, if the
+ * node has a retention period, skips expired ones that no member retains.
  */
 final class HistoryRepair {
     private static final Logger LOGGER = LoggerFactory.getLogger(HistoryRepair.class);
@@ -31,6 +32,8 @@ final class HistoryRepair {
 
     private final Replica replica;
     private final ReplicaHistory history;
+    private final DiskSpaceState disk;
+    private final CoverageSurvey survey;
     private final HistoryWriter writer;
     private final GapSchedule gapSchedule;
     private final LogStartSurvey startSurvey;
@@ -38,16 +41,18 @@ final class HistoryRepair {
     private final ArchiveRequester archiveRequester;
     private final GapReporter gapReporter;
 
-    HistoryRepair(Replica replica, NodeContext node, ReplicaHistory history) {
+    HistoryRepair(Replica replica, NodeContext node, ReplicaHistory history, CoverageSurvey survey) {
         this.replica = replica;
         this.history = history;
+        this.survey = survey;
+        disk = node.getDisk();
         writer = new HistoryWriter(replica.getGroup());
         gapSchedule =
                 new GapSchedule(history.getOriginCount(), node.getSettings().scaleSize(MIN_RANGE_EVENT_COUNT, 16));
         startSurvey = new LogStartSurvey(replica, node);
         fetcher = new HistoryFetcher(replica, startSurvey);
-        archiveRequester = new ArchiveRequester(replica, fetcher);
-        gapReporter = new GapReporter(replica.getGroup(), history, startSurvey);
+        archiveRequester = new ArchiveRequester(replica, history, fetcher);
+        gapReporter = new GapReporter(replica.getGroup(), history, startSurvey, survey, archiveRequester, disk);
     }
 
     Optional<StorageFault> describeGap() {
@@ -68,10 +73,12 @@ final class HistoryRepair {
         boolean hasFilledGap = writer.fillGaps(origin, getLog(origin), events::get, events.size());
         boolean hasAppended = history.appendFetchedEvents(origin, events);
         if (hasFilledGap) {
-            archiveRequester.resetRequests(origin);
+            survey.onStoredPage();
         }
         if (hasFilledGap || hasAppended) {
             replica.incrementCounter("history_pages_fetched");
+            disk.recordTransfer(
+                    events.stream().mapToLong(HistoryEvent::getLength).sum());
         }
         if (hasSplitGap || hasFilledGap || hasAppended) {
             fetcher.onStoredPage(senderId, nowNanos);
@@ -87,7 +94,8 @@ final class HistoryRepair {
         }
         OriginLog log = getLog(origin);
         IndexAndHash start = expired.start();
-        if (!log.isVerifiedThrough(start.index())) {
+        boolean maySkip = history.hasRetention() || log.isStartUnknown();
+        if (maySkip && !log.isVerifiedThrough(start.index())) {
             log.verifyThrough(start.index(), () -> {
                 onExpired(senderId, expired);
                 replica.requestPoll();
@@ -95,14 +103,15 @@ final class HistoryRepair {
             return;
         }
         gapSchedule.recordArchivedIndex(origin, start.index());
-        resolveExpiredGaps(senderId, origin, start);
-        if (history.isExpected(origin, start.index()) && log.getGaps().isEmpty()) {
-            if (log.getLastIndex() > 0) {
-                warnOfSkippedEvents(
-                        origin, log.getLastIndex() + 1, start, "expired on the peers before this node stored them");
-            }
-            history.skipExpiredEvents(origin, start);
+        if (history.isExpected(origin, start.index()) && isMember(senderId)) {
+            history.deferExpiredEvents(origin, start);
             fetcher.onProgress();
+        } else if (log.isInGap(start.index())
+                && log.getGaps().stream().noneMatch(gap -> gap.last().equals(start))) {
+            log.splitGap(start);
+            fetcher.onProgress();
+        } else {
+            resolveExpiredGaps(senderId, origin, start);
         }
     }
 
@@ -110,12 +119,13 @@ final class HistoryRepair {
         int origin = unavailable.origin();
         fetcher.onUnavailable(senderId, unavailable);
         if (history.isOpen(origin)) {
+            archiveRequester.recordRefusal(senderId, origin, unavailable.fromIndex());
             gapSchedule.splitAtPeerGapEnd(origin, getLog(origin), unavailable.gapEnd());
         }
     }
 
     void onArchiveMissing(int senderId, ArchiveMissing missing) {
-        archiveRequester.onRefusal(senderId, missing.origin());
+        archiveRequester.onArchiveMissing(senderId, missing.origin());
     }
 
     void onMissing(int senderId, HistoryMissing missing) {
@@ -134,6 +144,8 @@ final class HistoryRepair {
             return nowNanos + BACKLOG_RETRY_NANOS;
         }
         if (nowNanos >= fetcher.getDeadlineNanos()) {
+            replica.getCrossSiteTransfers()
+                    .setRelayedSources(needsOwnSources() ? survey.getLeaderSources(nowNanos) : CrossSiteSources.NONE);
             fetcher.sendRequest(listMissingRanges(), nowNanos);
             IntStream.range(0, history.getOriginCount()).forEach(this::resolveUnknownStart);
         }
@@ -141,45 +153,61 @@ final class HistoryRepair {
     }
 
     /**
-     * Repairs the gaps before a peer's start from the peers' archives, so that this node's is complete too. Failing
-     * that, it skips them. A new replica skips them at once, because its peers keep the site's archive.
+     * Skips the gaps up to {@code sourceStart}, or else asks the source's archive for one of them. A new replica needs
+     * no archive if its node has a retention period, because its peers keep the site's.
      */
-    private void resolveExpiredGaps(int peerId, int origin, IndexAndHash peerStart) {
+    private void resolveExpiredGaps(int sourceId, int origin, IndexAndHash sourceStart) {
         OriginLog log = getLog(origin);
-        for (HistoryGap gap : log.getGaps()) {
-            if (gap.getFirstIndex() > peerStart.index()) {
-                break;
-            }
-            IndexAndHash end = peerStart.index() < gap.last().index() ? peerStart : gap.last();
-            if (!log.isStartUnknown() && gap.cause() != HistoryGap.Cause.DEFERRED) {
-                if (gap.cause() == HistoryGap.Cause.INHERITED && !end.equals(gap.last())) {
-                    log.splitGap(end);
-                    fetcher.onProgress();
-                    return;
-                }
-                if (archiveRequester.tryRequestRange(
-                        peerId, HistoryRange.ofGap(origin, gap), gap.cause() == HistoryGap.Cause.INHERITED)) {
-                    return;
-                }
-                warnOfSkippedEvents(
-                        origin,
-                        gap.getFirstIndex(),
-                        end,
-                        "are damaged or missing, and no peer's archive supplied them");
-            }
-            log.skipTo(end);
-            fetcher.onProgress();
+        List<HistoryGap> gaps = log.getGaps().stream()
+                .filter(gap -> gap.last().index() <= sourceStart.index())
+                .toList();
+        if (gaps.isEmpty()) {
+            return;
         }
-        archiveRequester.resetRequests(origin);
+        HistoryGap gap = gaps.getFirst();
+        HistoryRange range = HistoryRange.ofGap(origin, gap);
+        boolean needsArchive = !log.isStartUnknown()
+                && !(history.hasRetention() && gap.cause() == HistoryGap.Cause.DEFERRED && isMember(sourceId));
+        if (!survey.mayBeHeldByMember(range) && (!needsArchive || (history.hasRetention() && isLost(range)))) {
+            if (needsArchive || gap.previous().index() > log.getStartPosition().index()) {
+                LOGGER.warn(
+                        "Events {} to {} of {} expired on the peers before this node stored them. Its archive will lack them, so keep another node's copy",
+                        range.fromIndex(),
+                        range.toIndex(),
+                        ShardHistory.formatDirectory(replica.getGroup(), origin));
+            }
+            log.skipTo(gap.last());
+            fetcher.onProgress();
+        } else if (needsArchive) {
+            archiveRequester.requestGap(
+                    sourceId,
+                    gaps.stream()
+                            .map(other -> HistoryRange.ofGap(origin, other))
+                            .toList());
+        } else {
+            fetcher.onRefusal(sourceId, origin);
+        }
     }
 
-    private void warnOfSkippedEvents(int origin, long firstIndex, IndexAndHash last, String cause) {
-        LOGGER.warn(
-                "Events {} to {} of {} {}. This node's archive will lack them, so keep another node's copy",
-                firstIndex,
-                last.index(),
-                ShardHistory.formatDirectory(replica.getGroup(), origin),
-                cause);
+    /** A follower hears of an expiry only from a member, which has either archived the events or asked every site. */
+    private boolean isLost(HistoryRange gap) {
+        return replica.isLeader()
+                ? archiveRequester.isRefusedByEverySite(gap)
+                : archiveRequester.isRefusedBySources(gap);
+    }
+
+    /**
+     * A follower gets the other sites' events through its leader, except those that only the leader's retention period
+     * covers. It never asks them for the end of a log, which may be ahead of this site's.
+     */
+    private boolean needsOwnSources() {
+        return !history.hasRetention()
+                && !history.hasShortLog()
+                && history.listGaps().stream().anyMatch(gapSchedule::isArchivedByPeer);
+    }
+
+    private boolean isMember(int nodeId) {
+        return replica.getPeerIds().contains(nodeId);
     }
 
     /** Takes a log's first events for expired if no file says otherwise and no member is going to supply them. */
@@ -203,10 +231,13 @@ final class HistoryRepair {
 
     /**
      * Returns the ranges of missing events, most urgent first. Those before a starting snapshot wait while a log is
-     * short.
+     * short, and leave the disk's reserve untouched.
      */
     private List<HistoryRange> listMissingRanges() {
         List<HistoryRange> ranges = new ArrayList<>();
+        if (disk.getCatchUpBudgetBytes() <= 0) {
+            return ranges;
+        }
         for (int origin = 0; origin < history.getOriginCount(); origin++) {
             OriginLog log = getLog(origin);
             if (log.getLastIndex() < history.getAppliedIndex(origin)) {
@@ -218,7 +249,7 @@ final class HistoryRepair {
                 }
             }
         }
-        if (!history.hasShortLog()) {
+        if (!history.hasShortLog() && disk.getSpareBytes() > 0) {
             ranges.addAll(gapSchedule.listRanges(history.getFiles()));
         }
         return ranges;

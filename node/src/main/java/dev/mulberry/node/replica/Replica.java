@@ -1,6 +1,7 @@
 package dev.mulberry.node.replica;
 
 import dev.mulberry.node.replica.codec.LeaderAnnouncementEncoder;
+import dev.mulberry.node.runtime.DiskSpaceState;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.MessageHeaders;
@@ -81,9 +82,12 @@ public final class Replica implements ApplyScheduler.Backlog {
 
         SnapshotMetadata metadata = loadSnapshot();
         List<IndexAndHash> positions = stateMachine.getHistoryPositions();
-        // A damaged snapshot says nothing about where the history ends, so all of the history that is intact is kept.
+        // A damaged snapshot says nothing about where the history ends, and the replay of an adoption produces none of
+        // the
+        // events before it. In both cases all of the history that is intact is kept.
+        boolean keepsAllEvents = metadata == null || stateMachine.mayInheritEvents();
         this.history = new ReplicaHistory(
-                this, host, metadata == null ? Collections.nCopies(positions.size(), IndexAndHash.UNKNOWN) : positions);
+                this, host, keepsAllEvents ? Collections.nCopies(positions.size(), IndexAndHash.UNKNOWN) : positions);
         history.requirePositions(positions);
         this.backgroundApplier = new BackgroundApplier(this, indexInHost, stateMachine, history, host);
         this.transfers = new StateTransfers(this, host, stateMachine, snapshotFile, history);
@@ -211,6 +215,10 @@ public final class Replica implements ApplyScheduler.Backlog {
 
     boolean isDownloading() {
         return transfers.isDownloading();
+    }
+
+    DiskSpaceState getDisk() {
+        return node.getDisk();
     }
 
     int countDownloadsOfLoop() {
@@ -342,7 +350,9 @@ public final class Replica implements ApplyScheduler.Backlog {
         historyBacklogDeadlineNanos = getHistory().isBacklogged()
                 ? Math.min(historyBacklogDeadlineNanos, nowNanos + HISTORY_BACKLOG_TIMEOUT_NANOS)
                 : Loop.NO_DEADLINE;
-        boolean fit = nodeHealthy && history.isIntact() && nowNanos < historyBacklogDeadlineNanos;
+        boolean fit = nodeHealthy
+                && transfers.getSurvey().getCoverage() != HistoryCoverage.BEHIND
+                && nowNanos < historyBacklogDeadlineNanos;
         if (fit != fitToLead) {
             fitToLead = fit;
             raftGroup.setPreferNotToLead(!fit);
@@ -352,6 +362,10 @@ public final class Replica implements ApplyScheduler.Backlog {
 
     void publishStatus() {
         publishedLeaderId = raftGroup.getLeaderId();
+        if (node.getSiteState().getSiteIncarnation() > 0) {
+            acquireStateMachine();
+            transfers.getSurvey().setMayInheritEvents(stateMachine.mayInheritEvents());
+        }
         host.getStatuses()
                 .publishStatus(new ReplicaStatus(
                         group,
@@ -359,7 +373,8 @@ public final class Replica implements ApplyScheduler.Backlog {
                         raftGroup.isMember() || raftGroup.isRecoveringVoter() || hasUnreadableSnapshot(),
                         leader,
                         stateMachine.isAwaitingRollbackCheck(),
-                        history.isIntact(),
+                        transfers.getSurvey().getCoverage(),
+                        getHistory().estimateSizeBytes(),
                         host.isDiskStalled(),
                         snapshotFile.getDurableIndex(),
                         appliedBytes));

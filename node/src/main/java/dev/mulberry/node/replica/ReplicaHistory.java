@@ -40,6 +40,7 @@ final class ReplicaHistory {
     private final BackgroundExecutor executor;
     private final HistorySettings settings;
     private final HistoryArchive archive;
+    private final boolean hasRetention;
     private final HistoryWriter writer;
 
     /** The last index of each origin log that the files must reach. */
@@ -69,6 +70,8 @@ final class ReplicaHistory {
         this.executor = host.getHistoryExecutor();
         this.settings = host.getNodeContext().getSettings().createHistorySettings();
         this.archive = host.getArchive();
+        this.hasRetention =
+                !host.getNodeContext().getSettings().historyRetention().isZero();
         this.writer = new HistoryWriter(replica.getGroup());
         this.requiredIndexes = new long[positions.size()];
         this.replayedGapEvents =
@@ -98,12 +101,45 @@ final class ReplicaHistory {
         return complete;
     }
 
-    /**
-     * Returns whether the files are complete and have no known gap, except one that the other sites keep for this whole
-     * site.
-     */
-    boolean isIntact() {
-        return complete && !(hasGaps() && files.hasOwnGaps());
+    /** Returns whether the node has a retention period. Without one it never skips an event. */
+    boolean hasRetention() {
+        return hasRetention;
+    }
+
+    /** Returns the ranges of events that the files hold. */
+    List<HistoryRange> listStoredRanges() {
+        List<HistoryRange> ranges = new ArrayList<>();
+        for (int origin = 0; isOpen(origin); origin++) {
+            OriginLog log = files.getLog(origin);
+            long fromIndex = log.getStartPosition().index() + 1;
+            for (HistoryGap gap : log.getGaps()) {
+                ranges.add(new HistoryRange(origin, fromIndex, gap.previous().index()));
+                fromIndex = gap.last().index() + 1;
+            }
+            ranges.add(new HistoryRange(origin, fromIndex, log.getLastIndex()));
+        }
+        ranges.removeIf(range -> range.toIndex() < range.fromIndex());
+        return ranges;
+    }
+
+    List<HistoryRange> listGaps() {
+        return IntStream.range(0, getOriginCount())
+                .boxed()
+                .flatMap(origin -> files.getLog(origin).getGaps().stream().map(gap -> HistoryRange.ofGap(origin, gap)))
+                .toList();
+    }
+
+    /** Returns the range after the last event of each log. */
+    List<HistoryRange> listEnds() {
+        return IntStream.range(0, getOriginCount())
+                .mapToObj(
+                        origin -> new HistoryRange(origin, files.getLog(origin).getLastIndex() + 1, Long.MAX_VALUE))
+                .toList();
+    }
+
+    boolean hasGap(HistoryGap.Cause cause) {
+        return IntStream.range(0, getOriginCount())
+                .anyMatch(origin -> files.getLog(origin).getGaps().stream().anyMatch(gap -> gap.cause() == cause));
     }
 
     boolean isOpen(int origin) {
@@ -218,9 +254,9 @@ final class ReplicaHistory {
         return hasAppended;
     }
 
-    /** Continues a short log after {@code position}, through which its events have expired on the peers. */
-    void skipExpiredEvents(int origin, IndexAndHash position) {
-        files.getLog(origin).skipTo(position);
+    /** Continues a short log after {@code position}, through which a peer has archived the events. */
+    void deferExpiredEvents(int origin, IndexAndHash position) {
+        files.getLog(origin).appendGap(position, HistoryGap.Cause.DEFERRED);
         mayHaveGaps = true;
         hasUnsyncedFetches = true;
     }
@@ -229,6 +265,10 @@ final class ReplicaHistory {
         if (!started) {
             started = true;
             files.resumeArchiving();
+            if (!hasRetention) {
+                files.reopenSkippedEvents();
+                mayHaveGaps = true;
+            }
         }
         if (!complete) {
             updateCompleteness();

@@ -1,5 +1,7 @@
 package dev.mulberry.node.replica;
 
+import dev.mulberry.node.replica.TransferMessage.CoverageAnswer;
+import dev.mulberry.node.replica.TransferMessage.CoverageRequest;
 import dev.mulberry.node.replica.codec.LeaderAnnouncementEncoder;
 import dev.mulberry.node.replica.codec.MessageHeaderEncoder;
 import dev.mulberry.node.runtime.Address;
@@ -34,7 +36,10 @@ final class ReplicaSender {
     }
 
     void sendTransferMessage(int nodeId, TransferMessage message) {
-        send(Address.toBulk(getAddressOn(nodeId)), sendBuffer, 0, TransferCodec.encode(message, sendBuffer));
+        // Readiness waits for a survey, so it must not queue behind pages.
+        boolean isSurvey = message instanceof CoverageRequest || message instanceof CoverageAnswer;
+        int destination = isSurvey ? getAddressOn(nodeId) : Address.toBulk(getAddressOn(nodeId));
+        send(destination, sendBuffer, 0, TransferCodec.encode(message, sendBuffer));
     }
 
     /** Tells every gateway loop of the site that this replica leads in {@code term}. */

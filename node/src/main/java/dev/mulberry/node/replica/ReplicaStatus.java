@@ -10,7 +10,7 @@ import dev.mulberry.raft.RaftStatus;
  * @param leader whether it serves as the group's leader
  * @param awaitingRollbackCheck whether it leads, but takes only cancels until the other sites have answered, or belongs
  *     to a replacement that is importing the history
- * @param historyComplete false while it fetches history from its peers, unless its whole site started without that
+ * @param historyBytes an upper estimate of the size of its history files
  * @param diskStalled whether it has stored no new entry for seconds because of its disk
  * @param snapshotIndex the log index of its newest durable snapshot
  * @param appliedBytes the size of the entries that it has applied since the node started, a measure of load
@@ -21,7 +21,8 @@ public record ReplicaStatus(
         boolean member,
         boolean leader,
         boolean awaitingRollbackCheck,
-        boolean historyComplete,
+        HistoryCoverage historyCoverage,
+        long historyBytes,
         boolean diskStalled,
         long snapshotIndex,
         long appliedBytes) {
@@ -31,7 +32,7 @@ public record ReplicaStatus(
     /** Returns whether this member has recovered and caught up, so that another may be stopped. */
     public boolean isCaughtUp() {
         return raft.waitReason() == RaftStatus.WaitReason.NONE
-                && historyComplete
+                && historyCoverage != HistoryCoverage.BEHIND
                 && !diskStalled
                 && raft.commitIndex() - raft.appliedIndex() <= MAX_READY_LAG_ENTRIES;
     }

@@ -65,6 +65,14 @@ public interface ReplicatedStateMachine {
         return List.of();
     }
 
+    /**
+     * Returns whether a later entry may adopt another site's snapshot, and so skip events. The loop must own the state
+     * machine.
+     */
+    default boolean mayInheritEvents() {
+        return false;
+    }
+
     /** Returns the step that archives old events, to run once a snapshot of the current state is durable. */
     default Consumer<ShardHistory> planArchiving() {
         return _ -> {};

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
  */
 final class SnapshotDownload {
     private static final long OFFER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long DISK_SPACE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final Replica replica;
     private final SnapshotFile file;
@@ -85,6 +86,9 @@ final class SnapshotDownload {
             requestedChunkCount = 0;
             requestDeadlineNanos = Loop.NO_DEADLINE;
         }
+        if (Math.max(1, totalBytes - receivedBytes) > replica.getDisk().getCatchUpBudgetBytes()) {
+            return nowNanos + DISK_SPACE_POLL_NANOS;
+        }
         long remainingChunkCount = receivedBytes == 0 ? 1 : Math.ceilDiv(totalBytes - receivedBytes, chunkBytes);
         int windowChunkCount = congestion.getWindowPageCount(link, replica.countDownloadsOfLoop());
         while (requestedChunkCount < Math.min(remainingChunkCount, windowChunkCount - unwrittenChunkCount)) {
@@ -111,6 +115,7 @@ final class SnapshotDownload {
         }
         congestion.onStoredPage(nowNanos);
         receivedBytes += chunk.bytes().length;
+        replica.getDisk().recordTransfer(chunk.bytes().length);
         requestedChunkCount = Math.max(0, requestedChunkCount - 1);
         unwrittenChunkCount++;
         file.writeIncomingChunk(chunk, () -> {

@@ -2,6 +2,8 @@ package dev.mulberry.node.replica;
 
 import dev.mulberry.node.replica.TransferMessage.ArchiveMissing;
 import dev.mulberry.node.replica.TransferMessage.ArchiveRequest;
+import dev.mulberry.node.replica.TransferMessage.CoverageAnswer;
+import dev.mulberry.node.replica.TransferMessage.CoverageRequest;
 import dev.mulberry.node.replica.TransferMessage.HistoryData;
 import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
 import dev.mulberry.node.replica.TransferMessage.HistoryMissing;
@@ -22,6 +24,7 @@ final class StateTransfers {
     private final ReplicatedStateMachine stateMachine;
     private final SnapshotFile snapshotFile;
     private final ReplicaHistory history;
+    private final CoverageSurvey survey;
     private final HistoryRepair repair;
     private final TransferServer server;
     private final CrossSiteTransfers crossSite;
@@ -38,13 +41,18 @@ final class StateTransfers {
         this.stateMachine = stateMachine;
         this.snapshotFile = snapshotFile;
         this.history = history;
-        this.repair = new HistoryRepair(replica, host.getNodeContext(), history);
+        this.survey = new CoverageSurvey(replica, history);
+        this.repair = new HistoryRepair(replica, host.getNodeContext(), history, survey);
         this.server = new TransferServer(replica, host, snapshotFile, history);
         this.crossSite = new CrossSiteTransfers(replica, host, snapshotFile);
     }
 
     CrossSiteTransfers getCrossSiteTransfers() {
         return crossSite;
+    }
+
+    CoverageSurvey getSurvey() {
+        return survey;
     }
 
     Optional<StorageFault> describeHistoryGap() {
@@ -76,7 +84,7 @@ final class StateTransfers {
                     onMessage(senderId, message, nowNanos);
                 }
             }
-            case HistoryMissing _ -> {}
+            case HistoryMissing _, CoverageRequest _, CoverageAnswer _ -> {}
         }
     }
 
@@ -94,6 +102,10 @@ final class StateTransfers {
             case HistoryUnavailable unavailable -> repair.onUnavailable(senderId, unavailable);
             case HistoryExpired expired -> repair.onExpired(senderId, expired);
             case HistoryMissing missing -> repair.onMissing(senderId, missing);
+            case CoverageRequest _ ->
+                replica.sendTransferMessage(
+                        senderId, new CoverageAnswer(history.listStoredRanges(), crossSite.getOwnSources()));
+            case CoverageAnswer answer -> survey.onAnswer(senderId, answer, nowNanos);
             case SnapshotOffer _, SnapshotData _ -> {
                 if (fetcher != null) {
                     fetcher.onMessage(senderId, message, nowNanos);
@@ -112,7 +124,7 @@ final class StateTransfers {
     }
 
     long poll(long nowNanos) {
-        return Math.min(repair.poll(nowNanos), pollSnapshotFetch(nowNanos));
+        return Math.min(Math.min(survey.poll(nowNanos), repair.poll(nowNanos)), pollSnapshotFetch(nowNanos));
     }
 
     void cancelFetch() {

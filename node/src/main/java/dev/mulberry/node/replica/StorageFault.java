@@ -7,12 +7,13 @@ package dev.mulberry.node.replica;
  */
 public record StorageFault(Kind kind, String description) {
     /**
-     * What has failed. A slow disk and an archive's failure leave the node ready, and so does the incomplete history of
-     * a whole site.
+     * What has failed. A slow disk and an archive's failure leave the node ready, and so does a gap that the other
+     * members share.
      */
     public enum Kind {
         DISK_STALLED,
         HISTORY_DAMAGED,
+        HISTORY_MISSING,
         HISTORY_INCOMPLETE,
         DISK_SLOW,
         ARCHIVE_FAILED

@@ -3,6 +3,8 @@ package dev.mulberry.node.replica;
 import dev.mulberry.node.reference.RestrictionVersion;
 import dev.mulberry.node.replica.TransferMessage.ArchiveMissing;
 import dev.mulberry.node.replica.TransferMessage.ArchiveRequest;
+import dev.mulberry.node.replica.TransferMessage.CoverageAnswer;
+import dev.mulberry.node.replica.TransferMessage.CoverageRequest;
 import dev.mulberry.node.replica.TransferMessage.HistoryData;
 import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
 import dev.mulberry.node.replica.TransferMessage.HistoryMissing;
@@ -15,6 +17,10 @@ import dev.mulberry.node.replica.codec.ArchiveMissingDecoder;
 import dev.mulberry.node.replica.codec.ArchiveMissingEncoder;
 import dev.mulberry.node.replica.codec.ArchiveRequestDecoder;
 import dev.mulberry.node.replica.codec.ArchiveRequestEncoder;
+import dev.mulberry.node.replica.codec.CoverageAnswerDecoder;
+import dev.mulberry.node.replica.codec.CoverageAnswerEncoder;
+import dev.mulberry.node.replica.codec.CoverageRequestDecoder;
+import dev.mulberry.node.replica.codec.CoverageRequestEncoder;
 import dev.mulberry.node.replica.codec.HistoryDataDecoder;
 import dev.mulberry.node.replica.codec.HistoryDataEncoder;
 import dev.mulberry.node.replica.codec.HistoryExpiredDecoder;
@@ -118,6 +124,12 @@ final class TransferCodec {
                         .firstStoredIndex(firstStored.index())
                         .runningHash(firstStored.runningHash())
                         .limit();
+            case CoverageRequest _ ->
+                new CoverageRequestEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header)
+                        .limit();
+            case CoverageAnswer answer ->
+                encodeCoverage(answer, new CoverageAnswerEncoder().wrapAndApplyHeader(buffer, 0, header));
         };
     }
 
@@ -192,8 +204,38 @@ final class TransferCodec {
                 yield new HistoryMissing(
                         decoder.origin(), new IndexAndHash(decoder.firstStoredIndex(), decoder.runningHash()));
             }
+            case CoverageRequestDecoder.TEMPLATE_ID -> {
+                new CoverageRequestDecoder().wrapAndApplyHeader(message, 0, header);
+                yield new CoverageRequest();
+            }
+            case CoverageAnswerDecoder.TEMPLATE_ID ->
+                decodeCoverage(new CoverageAnswerDecoder().wrapAndApplyHeader(message, 0, header));
             default -> null;
         };
+    }
+
+    private static int encodeCoverage(CoverageAnswer answer, CoverageAnswerEncoder encoder) {
+        CoverageAnswerEncoder.RangesEncoder ranges = encoder.includesEverySite(
+                        (short) (answer.sources().includesEverySite() ? 1 : 0))
+                .rangesCount(answer.ranges().size());
+        for (HistoryRange range : answer.ranges()) {
+            ranges.next()
+                    .origin((short) range.origin())
+                    .fromIndex(range.fromIndex())
+                    .toIndex(range.toIndex());
+        }
+        CoverageAnswerEncoder.SourcesEncoder sources =
+                encoder.sourcesCount(answer.sources().nodeIds().size());
+        answer.sources().nodeIds().forEach(nodeId -> sources.next().nodeId(nodeId));
+        return encoder.limit();
+    }
+
+    private static CoverageAnswer decodeCoverage(CoverageAnswerDecoder decoder) {
+        List<HistoryRange> ranges = new ArrayList<>();
+        decoder.ranges().forEach(range -> ranges.add(decodeRange(range.origin(), range.fromIndex(), range.toIndex())));
+        List<Integer> nodeIds = new ArrayList<>();
+        decoder.sources().forEach(source -> nodeIds.add(source.nodeId()));
+        return new CoverageAnswer(ranges, new CrossSiteSources(nodeIds, decoder.includesEverySite() != 0));
     }
 
     private static HistoryRange decodeRange(int origin, long fromIndex, long toIndex) {

@@ -50,4 +50,10 @@ sealed interface TransferMessage {
      * position is {@link IndexAndHash#UNKNOWN} if it stores no event.
      */
     record HistoryMissing(int origin, IndexAndHash firstStored) implements TransferMessage {}
+
+    /** Asks a member of the group which events it holds. */
+    record CoverageRequest() implements TransferMessage {}
+
+    /** The ranges of events that the sender holds outside its archive and, if it leads, its sources at other sites. */
+    record CoverageAnswer(List<HistoryRange> ranges, CrossSiteSources sources) implements TransferMessage {}
 }

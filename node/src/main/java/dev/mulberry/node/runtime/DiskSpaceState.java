@@ -2,6 +2,7 @@ package dev.mulberry.node.runtime;
 
 import dev.mulberry.raft.DiskSpace;
 import java.util.Collections;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /**
@@ -12,6 +13,8 @@ public final class DiskSpaceState {
     private volatile boolean diskNearlyFull;
     private volatile boolean importPaused;
     private volatile boolean diskReserveExhausted;
+    private final AtomicLong spareBytes = new AtomicLong();
+    private final AtomicLong catchUpBudgetBytes = new AtomicLong();
     private final AtomicReferenceArray<DiskSpace> followerDiskSpaceByGroup =
             new AtomicReferenceArray<>(Collections.nCopies(Topology.CONTROL_GROUP + 1, DiskSpace.SUFFICIENT)
                     .toArray(DiskSpace[]::new));
@@ -34,6 +37,27 @@ public final class DiskSpaceState {
 
     public void setDiskReserveExhausted(boolean diskReserveExhausted) {
         this.diskReserveExhausted = diskReserveExhausted;
+    }
+
+    /** Returns the space for history that no majority waits for, such as that of a new replica. It may be negative. */
+    public long getSpareBytes() {
+        return spareBytes.get();
+    }
+
+    /** Returns the space for the snapshots and events that a replica needs to count for a majority. */
+    public long getCatchUpBudgetBytes() {
+        return catchUpBudgetBytes.get();
+    }
+
+    public void setTransferBudgets(long newSpareBytes, long newCatchUpBudgetBytes) {
+        spareBytes.set(newSpareBytes);
+        catchUpBudgetBytes.set(newCatchUpBudgetBytes);
+    }
+
+    /** Counts received bytes against both budgets, until the next measurement. */
+    public void recordTransfer(long byteCount) {
+        spareBytes.addAndGet(-byteCount);
+        catchUpBudgetBytes.addAndGet(-byteCount);
     }
 
     /** Returns whether so little disk space is left that the other sites' events must wait too. */

@@ -30,9 +30,20 @@ public interface Shard {
      * Returns whether this site is a replacement that has not logged its first event, which acknowledges the history.
      */
     default boolean isInInitialImport() {
-        int site = getNodeContext().getSite();
-        int incarnation = getNodeContext().getSiteState().getSiteIncarnation();
-        return incarnation > 0 && getEngine().getLastIndex(site) <= getEngine().getCutoffIndex(site, incarnation - 1);
+        return getNodeContext().getSiteState().getSiteIncarnation() > 0
+                && isInInitialImport(getNodeContext(), getEngine());
+    }
+
+    static boolean isInInitialImport(NodeContext node, ShardEngine engine) {
+        int incarnation = node.getSiteState().getSiteIncarnation();
+        return incarnation > 0
+                && engine.getLastIndex(node.getSite()) <= engine.getCutoffIndex(node.getSite(), incarnation - 1);
+    }
+
+    /** Returns whether {@code engine} is in its initial import, and has adopted no other site's snapshot. */
+    static boolean mayAdoptSnapshot(NodeContext node, ShardEngine engine) {
+        return isInInitialImport(node, engine)
+                && engine.getShipping().getInheritedPositions().stream().allMatch(position -> position.index() == 0);
     }
 
     /** Returns the events up to the engine's position. A state transfer replaces it, so do not keep the reference. */

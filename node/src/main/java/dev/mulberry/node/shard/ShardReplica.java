@@ -190,6 +190,11 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     }
 
     @Override
+    public boolean mayInheritEvents() {
+        return Shard.mayAdoptSnapshot(node, engine);
+    }
+
+    @Override
     public Consumer<ShardHistory> planArchiving() {
         return new HistoryRetention(engine, node.getSettings().historyRetention())::archiveEvents;
     }

@@ -6,6 +6,7 @@ import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.event.ImportResult;
 import dev.mulberry.node.intake.DiskReserveGuard;
+import dev.mulberry.node.replica.CrossSiteSources;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.NodeContext;
@@ -224,6 +225,7 @@ final class LeaderSession {
         if (snapshotJoin != null) {
             snapshotJoin.close();
         }
+        shard.getCrossSiteTransfers().setSources(CrossSiteSources.NONE);
         statusTable.publishStatuses(shard.getShardId(), List.of());
     }
 
@@ -263,8 +265,12 @@ final class LeaderSession {
         ticks.setLoadPressure(isHot ? 0 : shard.getLoopContext().getLoadPressure());
         importer.checkProgress(nowNanos);
         commits.checkProgress(nowNanos);
+        List<SiteLink> survivors = links.toList().stream()
+                .filter(link -> link.isConnected(shard.getEngine(), nowNanos) && !isRetired(link))
+                .toList();
+        shard.getCrossSiteTransfers().setSources(createSources(survivors));
         if (snapshotJoin != null) {
-            snapshotJoin.checkProgress(nowNanos);
+            snapshotJoin.checkProgress(survivors, nowNanos);
         }
         confirmations.chooseConfirmingSite(nowNanos);
         rollbackCheck.evaluateAnswers();
@@ -287,6 +293,32 @@ final class LeaderSession {
             statusTable.publishStatuses(
                     shard.getShardId(), List.of(createStatus(peers[0], nowNanos), createStatus(peers[1], nowNanos)));
         }
+    }
+
+    /** A site whose log differs from this one's, because either was rolled back or retired, is no source. */
+    private CrossSiteSources createSources(List<SiteLink> survivors) {
+        int incarnation = SiteMembership.getAdmittedIncarnation(shard.getEngine(), localSite);
+        List<Integer> nodeIds = survivors.stream()
+                .filter(link -> getCondition(link.getSite()).isLocalLogValid()
+                        && !importer.getSubscription(link.getSite()).isDiverged()
+                        && !link.getView(localSite).isRetired(incarnation))
+                .map(SiteLink::getLeaderNodeId)
+                .toList();
+        return new CrossSiteSources(
+                nodeIds,
+                nodeIds.size()
+                        == links.toList().stream()
+                                .filter(link -> !isRetired(link))
+                                .count());
+    }
+
+    /** The engine of a replacement learns of a retirement late, so the other survivor's word counts too. */
+    private boolean isRetired(SiteLink link) {
+        int site = link.getSite();
+        return link.isRetired(shard.getEngine())
+                || links.getThirdSiteLink(site)
+                        .getView(site)
+                        .isRetired(link.getView(site).incarnation());
     }
 
     /**
@@ -388,7 +420,7 @@ final class LeaderSession {
                 List.copyOf(cutoffIndexes),
                 isImportBlocked(),
                 peer.exporter.isDeliveryDelayed(),
-                shard.getHistory().hasGaps());
+                shard.getHistory().hasGaps() || shard.isInInitialImport());
     }
 
     /** Another site takes a heartbeat that is not silent as proof that the log holds every accepted cancel. */

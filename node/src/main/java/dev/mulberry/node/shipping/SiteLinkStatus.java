@@ -13,7 +13,8 @@ import java.util.List;
  * @param cutoffIndexes by incarnation, the last index of each closed log of {@code site}
  * @param importBlocked whether full or hung disks of the local site keep the shard from importing
  * @param deliveryDelayed whether events that were sent to {@code site} queue on the link
- * @param historyIncomplete whether the leader lacks events that it should retain
+ * @param historyIncomplete whether the leader lacks events that it should retain: it has a gap, or is in its site's
+ *     initial import
  */
 public record SiteLinkStatus(
         int shardId,

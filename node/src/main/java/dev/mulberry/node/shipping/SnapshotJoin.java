@@ -20,8 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Starts the shard of a replacement site from a survivor's snapshot, and names the nodes from which it fetches the
- * earlier history. See journal/decisions/snapshot-first-recovery.md.
+ * Starts the shard of a replacement site from a survivor's snapshot. See journal/decisions/snapshot-first-recovery.md.
  *
  * <p>The replacement cannot relay or keep events that it has only as state. So it adopts a snapshot only once both
  * survivors have committed all of them. While one of them is out of contact, the ordinary import goes on instead.
@@ -69,13 +68,8 @@ final class SnapshotJoin {
         return isHoldingImports;
     }
 
-    /** Called once per heartbeat interval. */
-    void checkProgress(long nowNanos) {
-        ShardEngine engine = shard.getEngine();
-        List<SiteLink> survivors = links.toList().stream()
-                .filter(link -> link.isConnected(engine, nowNanos) && !isRetired(link))
-                .toList();
-        transfers.setSourceIds(survivors.stream().map(SiteLink::getLeaderNodeId).toList());
+    /** Called once per heartbeat interval, with the links to the sites that are connected and not retired. */
+    void checkProgress(List<SiteLink> survivors, long nowNanos) {
         lastContactNanos = survivors.size() == 2 ? nowNanos : lastContactNanos;
         isHoldingImports = !isFinished && lastContactNanos > nowNanos - CONTACT_TIMEOUT_NANOS && needsSnapshot();
         if (!isHoldingImports || (donor != null && downloaded == null && donor.getLeaderNodeId() != donorNodeId)) {
@@ -107,7 +101,6 @@ final class SnapshotJoin {
 
     void close() {
         endAttempt();
-        transfers.setSourceIds(List.of());
     }
 
     private boolean needsSnapshot() {
@@ -115,9 +108,8 @@ final class SnapshotJoin {
         long missingCount = IntStream.range(0, NodeId.MAX_SITE_COUNT)
                 .mapToLong(origin -> findCommonIndex(origin) - engine.getLastIndex(origin))
                 .sum();
-        return shard.isInInitialImport()
+        return Shard.mayAdoptSnapshot(node, engine)
                 && engine.getRulesVersion() >= FIRST_RULES_VERSION
-                && engine.getShipping().getInheritedPositions().stream().allMatch(position -> position.index() == 0)
                 && missingCount >= node.getSettings().scaleSize(MIN_MISSING_EVENT_COUNT, 64);
     }
 
@@ -175,14 +167,6 @@ final class SnapshotJoin {
         return Math.min(
                 links.first().getView(origin).log().committedIndex(),
                 links.second().getView(origin).log().committedIndex());
-    }
-
-    /** The engine of a replacement learns of a retirement late, so the other survivor's word counts too. */
-    private boolean isRetired(SiteLink link) {
-        int site = link.getSite();
-        return links.getThirdSiteLink(site)
-                .getView(site)
-                .isRetired(link.getView(site).incarnation());
     }
 
     private void endAttempt() {

@@ -19,6 +19,25 @@ class MembershipRepairTest {
     }
 
     @Test
+    void replicasMoveOnlyToNodesWithSpaceForTheirHistory() {
+        ModelSite site = new ModelSite(3, 3);
+        site.setNodeCount(4);
+        site.spareBytesByNodeId.put(4, ModelSite.HISTORY_BYTES - 1);
+        site.setState(1, NodeState.REMOVED);
+
+        site.runForSeconds(30);
+
+        assertThat(site.groups.subList(0, 64)).allMatch(group -> group.voters.contains(1) && group.learners.isEmpty());
+        assertThat(site.monitor.listProblems()).singleElement().asString().contains("64 shards", "disk space");
+
+        site.incompleteNodeIds.add(4);
+        site.spareBytesByNodeId.put(4, 2 * ModelSite.HISTORY_BYTES);
+        site.runForSeconds(30);
+
+        assertThat(site.groups).filteredOn(group -> group.learners.contains(4)).hasSize(2);
+    }
+
+    @Test
     void twoIndependentGroupsOfOneShardAreReported() {
         ModelSite site = new ModelSite(6, 3);
         site.duplicateGroups.add(new ModelSite.Group(0, new int[] {4, 5, 6}));

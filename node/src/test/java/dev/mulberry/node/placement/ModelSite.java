@@ -43,6 +43,7 @@ final class ModelSite {
         }
     }
 
+    static final long HISTORY_BYTES = 1L << 30;
     private static final double PEAK_BYTES_PER_SECOND = 12e6;
     private static final double LOAD_NOISE = 0.3;
 
@@ -52,6 +53,8 @@ final class ModelSite {
     final Set<Integer> fullDiskNodeIds = new HashSet<>();
     final Set<Integer> saturatedNodeIds = new HashSet<>();
     final Set<Integer> expiredCertificateNodeIds = new HashSet<>();
+    final Set<Integer> incompleteNodeIds = new HashSet<>();
+    final Map<Integer, Long> spareBytesByNodeId = new TreeMap<>();
     final SiteMonitor monitor = new SiteMonitor(0);
     private final SplittableRandom random = new SplittableRandom(1);
 
@@ -151,7 +154,9 @@ final class ModelSite {
                             saturatedNodeIds.contains(nodeId),
                             expiredCertificateNodeIds.contains(nodeId),
                             2,
+                            spareBytesByNodeId.getOrDefault(nodeId, Long.MAX_VALUE),
                             groupIds,
+                            incompleteNodeIds.contains(nodeId) ? List.of(Topology.CONTROL_GROUP) : groupIds,
                             ledGroups));
         });
         return monitor.recordSurvey(reports, topology, data, nowNanos);
@@ -168,7 +173,8 @@ final class ModelSite {
         List<Integer> upToDateNodeIds = Stream.concat(group.voters.stream(), group.learners.stream())
                 .filter(this::isRunning)
                 .toList();
-        return new LedGroup(group.id, 1, group.voters, group.learners, upToDateNodeIds, group.appliedBytes);
+        return new LedGroup(
+                group.id, 1, group.voters, group.learners, upToDateNodeIds, group.appliedBytes, HISTORY_BYTES);
     }
 
     private void performStep(Step step) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.node.reference.RestrictionVersion;
 import dev.mulberry.node.replica.TransferMessage.ArchiveMissing;
 import dev.mulberry.node.replica.TransferMessage.ArchiveRequest;
+import dev.mulberry.node.replica.TransferMessage.CoverageAnswer;
+import dev.mulberry.node.replica.TransferMessage.CoverageRequest;
 import dev.mulberry.node.replica.TransferMessage.HistoryData;
 import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
 import dev.mulberry.node.replica.TransferMessage.HistoryRequest;
@@ -31,6 +33,10 @@ class TransferCodecTest {
             new HistoryUnavailable(2, 11, new IndexAndHash(30, -7)),
             new ArchiveRequest(new HistoryRange(1, 12, 12)),
             new ArchiveMissing(1),
+            new CoverageRequest(),
+            new CoverageAnswer(
+                    List.of(new HistoryRange(0, 1, 9), new HistoryRange(2, 5, 5)),
+                    new CrossSiteSources(List.of(65, 130), true)),
             new HistoryData(1, List.of(createEvent(5), createEvent(6))),
             new HistoryExpired(0, new IndexAndHash(40, -2)));
 

@@ -5,6 +5,7 @@ import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.node.reference.RestrictionVersion;
 import dev.mulberry.node.replica.CrossSiteDownloads;
+import dev.mulberry.node.replica.CrossSiteSources;
 import dev.mulberry.storage.ManualExecutor;
 import dev.mulberry.storage.file.MemoryFileSystem;
 import dev.mulberry.storage.history.HistoryArchive;
@@ -15,7 +16,6 @@ import dev.mulberry.storage.snapshot.SnapshotStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collections;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
@@ -87,7 +87,7 @@ public abstract class InMemoryLeader implements Shard, EngineListener {
     /** No donor's state can be adopted, so a replacement site imports the history from its first event. */
     private final class UnadoptableDownloads implements CrossSiteDownloads {
         @Override
-        public void setSourceIds(List<Integer> nodeIds) {}
+        public void setSources(CrossSiteSources sources) {}
 
         @Override
         public <T> boolean tryStartDownload(

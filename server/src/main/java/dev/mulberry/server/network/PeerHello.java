@@ -41,7 +41,7 @@ record PeerHello(
     record Sender(Purpose purpose, long processId, PeerIdentity identity) {}
 
     /** Covers all that the nodes of one site send each other, including log entries and snapshots. */
-    static final int SAME_SITE_VERSION = 5;
+    static final int SAME_SITE_VERSION = 6;
 
     /** Covers this message, {@link PeerFrames} and the messages between sites. Release 0.6.0 has the same one. */
     static final int CROSS_SITE_VERSION = 4;

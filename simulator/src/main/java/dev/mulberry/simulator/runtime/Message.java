@@ -3,6 +3,7 @@ package dev.mulberry.simulator.runtime;
 import dev.mulberry.node.recovery.PeerIdentity;
 import dev.mulberry.node.recovery.SiteIdentity;
 import dev.mulberry.node.replica.codec.HistoryDataDecoder;
+import dev.mulberry.node.replica.codec.SnapshotDataDecoder;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.MessageHeaders;
 import org.agrona.DirectBuffer;
@@ -42,6 +43,11 @@ public record Message(
     public boolean isHistoryPage() {
         return getSchemaId() == HistoryDataDecoder.SCHEMA_ID
                 && MessageHeaders.getTemplateId(bytes, 0) == HistoryDataDecoder.TEMPLATE_ID;
+    }
+
+    public boolean isSnapshotChunk() {
+        return getSchemaId() == SnapshotDataDecoder.SCHEMA_ID
+                && MessageHeaders.getTemplateId(bytes, 0) == SnapshotDataDecoder.TEMPLATE_ID;
     }
 
     public int getSchemaId() {

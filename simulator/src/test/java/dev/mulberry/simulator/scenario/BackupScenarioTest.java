@@ -525,9 +525,13 @@ class BackupScenarioTest extends OperatorScenario {
     }
 
     private static TradePage readTradesOfSiteA(Cluster cluster, long afterPosition, long throughPosition) {
-        return runQuery(
+        TradePage page = runQuery(
                 cluster,
                 ReportQueries.readTrades(new LogRange(0, 0, afterPosition, throughPosition), 0, ReportFilter.ALL));
+        // A page ends with its segment, even if that has no trade.
+        return page.trades().isEmpty() && !page.remainder().isEmpty()
+                ? readTradesOfSiteA(cluster, page.remainder().afterPosition(), throughPosition)
+                : page;
     }
 
     private static <T> T runQuery(Cluster cluster, Query<T> query) {

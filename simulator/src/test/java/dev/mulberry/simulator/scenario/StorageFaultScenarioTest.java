@@ -157,7 +157,7 @@ class StorageFaultScenarioTest extends Scenario {
 
     @Test
     void historyThatNoReplicaCanRepairIsNamed() {
-        startCluster();
+        startCluster(new Simulation(ClusterSettings.DEFAULT.withNodeCounts(3), 1, null));
         postOffer(connectDealer("a"), 300_000);
         SimulatedClient trader = connectTrader("a");
         while (listSegments(getNode("a1")).size() < 5) {

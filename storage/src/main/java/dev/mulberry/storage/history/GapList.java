@@ -49,10 +49,6 @@ final class GapList {
         }
     }
 
-    boolean hasCause(HistoryGap.Cause cause) {
-        return gaps.stream().anyMatch(gap -> gap.cause() == cause);
-    }
-
     /** Removes the events after {@code previous} through {@code last}. No gap may span {@code previous}. */
     void removeRange(IndexAndHash previous, IndexAndHash last) {
         gaps.removeIf(

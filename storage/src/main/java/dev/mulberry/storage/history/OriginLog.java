@@ -44,7 +44,6 @@ public final class OriginLog {
     private boolean isVerifying;
     private long verifiedIndex;
     private int pendingRepairCount;
-    private int pendingOwnRepairCount;
     private EventBatch openBlock;
     private IndexAndHash startPosition;
     private long lastIndex;
@@ -127,7 +126,7 @@ public final class OriginLog {
         sealBlock();
         resetTail(position);
         gaps.addAll(List.of(gap));
-        submitRepair(cause, () -> storedLog.appendGap(gap));
+        submitRepair(() -> storedLog.appendGap(gap));
     }
 
     /** Divides the gap that spans {@code position}, so that its later part can be filled first. */
@@ -144,7 +143,7 @@ public final class OriginLog {
         }
         gaps.removeRange(gap.previous(), block.getLastPosition());
         isStartUnknown &= gaps.containsIndex(1);
-        submitRepair(gap.cause(), () -> storedLog.fillGap(gap.previous(), block));
+        submitRepair(() -> storedLog.fillGap(gap.previous(), block));
     }
 
     /** Copies the next event into the log. In steady state it allocates only the task that writes a full block. */
@@ -306,10 +305,8 @@ public final class OriginLog {
         }
         advanceStart(position);
         pendingRepairCount++;
-        pendingOwnRepairCount++;
         executor.execute(() -> storedLog.expireThrough(position), () -> {
             pendingRepairCount--;
-            pendingOwnRepairCount--;
             moveExpiredSegments();
         });
     }
@@ -331,6 +328,34 @@ public final class OriginLog {
         });
     }
 
+    /**
+     * Turns the events before the start into a gap, unless the archive has the last of them. The log
+     * {@linkplain #hasGaps has gaps} until the archive has answered.
+     */
+    void reopenSkippedEvents() {
+        IndexAndHash start = startPosition;
+        if (start.index() == 0) {
+            return;
+        }
+        pendingRepairCount++;
+        readArchived(HistoryQuery.ofRange(start.index(), start.index(), 1), page -> {
+            if (page.getEventCount() > 0 || isClosed) {
+                pendingRepairCount--;
+                return;
+            }
+            HistoryGap gap = new HistoryGap(IndexAndHash.START, start, HistoryGap.Cause.DEFERRED);
+            executor.execute(() -> storedLog.prependGap(gap), () -> {
+                pendingRepairCount--;
+                startPosition = IndexAndHash.START;
+                gaps.addAll(List.of(gap));
+            });
+        });
+    }
+
+    long estimateSizeBytes() {
+        return (long) storedLog.getSegmentCount() * settings.segmentBytes();
+    }
+
     void moveExpiredSegments() {
         if (startPosition.index() > 0 || storedLog.hadExpiredSegments()) {
             archive.moveExpiredSegments(storedLog.getName());
@@ -339,13 +364,6 @@ public final class OriginLog {
 
     boolean hasGaps() {
         return !gaps.isEmpty() || pendingRepairCount > 0;
-    }
-
-    /** Like {@link #hasGaps}, but without inherited gaps. */
-    boolean hasOwnGaps() {
-        return gaps.hasCause(HistoryGap.Cause.DAMAGED)
-                || gaps.hasCause(HistoryGap.Cause.DEFERRED)
-                || pendingOwnRepairCount > 0;
     }
 
     boolean isRepairBacklogged() {
@@ -365,14 +383,9 @@ public final class OriginLog {
         isClosed = true;
     }
 
-    private void submitRepair(HistoryGap.Cause cause, BackgroundExecutor.Action repair) {
-        int ownCount = cause == HistoryGap.Cause.INHERITED ? 0 : 1;
+    private void submitRepair(BackgroundExecutor.Action repair) {
         pendingRepairCount++;
-        pendingOwnRepairCount += ownCount;
-        executor.execute(repair, () -> {
-            pendingRepairCount--;
-            pendingOwnRepairCount -= ownCount;
-        });
+        executor.execute(repair, () -> pendingRepairCount--);
     }
 
     private void requireNextIndex(long index) {

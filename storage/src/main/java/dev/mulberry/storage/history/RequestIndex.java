@@ -67,6 +67,15 @@ final class RequestIndex {
         }
     }
 
+    /** Deletes the files of the ranges that begin before {@code startIndex}, which omit the ids of expired events. */
+    void deleteRangesBefore(long startIndex) throws IOException {
+        for (Range range : List.copyOf(ranges)) {
+            if (range.previousIndex() < startIndex) {
+                deleteRange(range);
+            }
+        }
+    }
+
     /**
      * Returns the first index from {@code fromIndex} whose event may refer to the request. {@code account} is
      * {@link HistoryEvent#NO_KEY} for any.

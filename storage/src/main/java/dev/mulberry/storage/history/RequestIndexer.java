@@ -17,6 +17,9 @@ final class RequestIndexer {
     private IdRanges ids = new IdRanges();
     private long nextIndex;
 
+    /** The log's start when {@link #range} was chosen. {@link #ids} omits the events up to it. */
+    private long initialStartIndex;
+
     RequestIndexer(StoredLog log, RequestIndex index, int leafEventCount) {
         this.log = log;
         this.index = index;
@@ -26,7 +29,9 @@ final class RequestIndexer {
     /** Indexes some events. It starts no range among the last {@code lagEventCount} of the log. */
     Step runStep(RequestKeyReader keyReader, long lagEventCount) throws IOException {
         long startIndex = log.getStartPosition().index();
-        if (range == null) {
+        if (range == null || startIndex < initialStartIndex) {
+            initialStartIndex = startIndex;
+            ids = new IdRanges();
             List<HistoryGap> gaps = log.getGaps();
             range = index.findMissingLeaf(
                             startIndex,
@@ -56,7 +61,6 @@ final class RequestIndexer {
         }
         if (page.getStatus() != HistoryPage.Status.OK || nextIndex > range.lastIndex()) {
             range = null;
-            ids = new IdRanges();
         }
         return new Step(true, newGaps);
     }

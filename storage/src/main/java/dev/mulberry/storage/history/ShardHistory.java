@@ -10,7 +10,8 @@ import java.util.List;
  * The origin logs of one shard replica. Confined to the shard's loop once it is open.
  *
  * <p>The command log can reproduce every event after the latest snapshot. History is therefore synced only before a
- * snapshot is written, and is cut back to the snapshot's positions when it is opened.
+ * snapshot is written, and is cut back to the snapshot's positions when it is opened. If the command log may adopt
+ * another site's snapshot, it reproduces no event before that, so the caller passes {@link IndexAndHash#UNKNOWN}.
  */
 public final class ShardHistory {
     private final OriginLog[] logs;
@@ -93,12 +94,17 @@ public final class ShardHistory {
         return false;
     }
 
+    /** Returns an upper estimate of the size of the segment files. */
+    public long estimateSizeBytes() {
+        return Arrays.stream(logs).mapToLong(OriginLog::estimateSizeBytes).sum();
+    }
+
     /**
-     * Like {@link #hasGaps}, but without the gaps that the whole site has {@linkplain HistoryGap.Cause#INHERITED
-     * inherited}.
+     * Makes gaps of the events that a log has skipped instead of archiving them. Only a node without a retention period
+     * may call it.
      */
-    public boolean hasOwnGaps() {
-        return Arrays.stream(logs).anyMatch(OriginLog::hasOwnGaps);
+    public void reopenSkippedEvents() {
+        Arrays.stream(logs).forEach(OriginLog::reopenSkippedEvents);
     }
 
     /** Like {@link #isBacklogged}, for {@link OriginLog#fillGap}. */

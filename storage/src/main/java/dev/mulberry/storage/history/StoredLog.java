@@ -35,6 +35,9 @@ final class StoredLog {
     private final boolean hadExpiredSegments;
     private IndexAndHash lastPosition;
 
+    /** The only field that the loop reads after construction. */
+    private volatile int segmentCount;
+
     /** False if the last segment's file may not end at {@link #lastPosition}. */
     private boolean isLastSegmentAppendable;
 
@@ -59,8 +62,17 @@ final class StoredLog {
                 .map(directory.getGapMarkers()::restoreCause)
                 .toList());
         hadExpiredSegments = directory.hasExpiredSegments();
+        if (!directory.isStartRecorded() && gaps.containsIndex(1)) {
+            directory
+                    .getRequestIndex()
+                    .deleteRangesBefore(gaps.toList().getFirst().last().index());
+        }
         trimRequestIndex();
         recordGaps();
+    }
+
+    int getSegmentCount() {
+        return segmentCount;
     }
 
     String getName() {
@@ -104,6 +116,7 @@ final class StoredLog {
             syncBlocks();
             directory.startSegment(describeSegment(lastPosition, block));
             isLastSegmentAppendable = true;
+            segmentCount = segments.size();
         }
         DirectBuffer stored = BlockCodec.encodeBlock(lastPosition, block, settings);
         StorageFile file = getWritableFile();
@@ -139,6 +152,14 @@ final class StoredLog {
         isLastSegmentAppendable = false;
     }
 
+    /** Moves the start back to the first event. {@code gap} ends at the current start. */
+    void prependGap(HistoryGap gap) throws IOException {
+        directory.getRequestIndex().deleteRangesBefore(gap.last().index());
+        gaps.addAll(List.of(gap));
+        recordGaps();
+        directory.recordStartPosition(gap.previous());
+    }
+
     void splitGap(IndexAndHash position) throws IOException {
         gaps.splitAt(position);
         recordGaps();
@@ -161,6 +182,7 @@ final class StoredLog {
             syncRepair();
             repair = new RepairSegment(describeSegment(previous, block), block.getLastPosition(), stored.capacity());
             directory.installSegment(repair.segment, Arrays.copyOf(stored.byteArray(), stored.capacity()));
+            segmentCount = segments.size();
         }
         int gapCount = gaps.toList().size();
         gaps.removeRange(previous, block.getLastPosition());
@@ -321,6 +343,7 @@ final class StoredLog {
     private void recordGaps() throws IOException {
         syncRepair();
         directory.getGapMarkers().recordGaps(gaps.toList());
+        segmentCount = segments.size();
     }
 
     private void syncRepair() throws IOException {
