@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Completes the futures of {@link Session#submit} from the session's events, and passes each event on to the
- * application's listener. Confined to the event loop, except for {@link #getLogon} and {@link #getRequestIds}.
+ * application's listener. The listener comes first if a token covers the event, because a future's callback may take
+ * one. Confined to the event loop, except for {@link #getLogon} and {@link #getRequestIds}.
  */
 final class RequestTracker implements SessionListener {
     private record UnconfirmedFill(long position, RequestHandle handle) {}
@@ -112,11 +113,11 @@ final class RequestTracker implements SessionListener {
 
     @Override
     public void onConfirmed(int shard, int origin, long position) {
+        delegate.onConfirmed(shard, origin, position);
         Queue<UnconfirmedFill> fills = fillsByLog.get(getLogKey(shard, origin));
         while (fills != null && !fills.isEmpty() && fills.element().position() <= position) {
             fills.remove().handle().onFillConfirmed();
         }
-        delegate.onConfirmed(shard, origin, position);
     }
 
     @Override
@@ -163,6 +164,7 @@ final class RequestTracker implements SessionListener {
 
     @Override
     public void onHistoryLost(EventId lastSurvivor) {
+        delegate.onHistoryLost(lastSurvivor);
         // The surviving fills were confirmed just before, so the lost ones are at the head.
         Queue<UnconfirmedFill> fills = fillsByLog.get(getLogKey(lastSurvivor.shard(), lastSurvivor.origin()));
         int incarnation = LogPosition.getIncarnation(lastSurvivor.position());
@@ -175,7 +177,6 @@ final class RequestTracker implements SessionListener {
                             Reason.HISTORY_LOST,
                             "a fill follows " + lastSurvivor + ", the last event of a retired site"));
         }
-        delegate.onHistoryLost(lastSurvivor);
     }
 
     @Override

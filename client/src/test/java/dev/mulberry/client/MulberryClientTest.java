@@ -3,6 +3,7 @@ package dev.mulberry.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.session.SessionListener;
@@ -103,6 +104,41 @@ class MulberryClientTest extends ClientFixture {
 
         assertThatThrownBy(session.submit(Order.buy(1, BOND, 100, 5)).getConfirmation()::get)
                 .hasMessageContaining("HISTORY_LOST");
+    }
+
+    @Test
+    void theListenerHearsOfAConfirmationAndALossBeforeTheirFuturesComplete() throws Exception {
+        List<String> calls = new ArrayList<>();
+        SessionListener listener = new SessionListener() {
+            @Override
+            public void onConfirmed(int shard, int origin, long position) {
+                calls.add("onConfirmed");
+            }
+
+            @Override
+            public void onHistoryLost(EventId lastSurvivor) {
+                calls.add("onHistoryLost");
+            }
+        };
+        Session session = connect(listener, (order, writer) -> {
+            writeReport(writer, order.requestId(), order.requestId(), ReportType.FILL, true);
+            if (order.requestId() == 2) {
+                writer.endFrame(writer.beginFrame(new LogClosedEncoder()).lastPosition(1));
+            }
+        });
+
+        // On the event loop, each callback is registered before its future can complete.
+        CompletableFuture.supplyAsync(
+                        () -> LongStream.of(1, 2)
+                                .mapToObj(requestId -> session.submit(Order.buy(requestId, BOND, 100, 5))
+                                        .getConfirmation()
+                                        .handle((outcome, failure) -> calls.add("future " + requestId)))
+                                .toList(),
+                        session.getExecutor())
+                .get()
+                .forEach(CompletableFuture::join);
+
+        assertThat(calls).containsExactly("onConfirmed", "future 1", "onHistoryLost", "future 2");
     }
 
     @Test

@@ -119,9 +119,9 @@ final class ReportStream {
 
     void onLogClosed(Frame frame) {
         LogClosedDecoder closed = frame.decode(new LogClosedDecoder());
-
-        cursors.truncateLog(closed.shard(), closed.origin(), closed.lastPosition());
         confirmThrough(closed.shard(), closed.origin(), closed.lastPosition());
+        // Only now: a token from the confirmation must keep the void positions, for which the venue repeats the loss.
+        cursors.truncateLog(closed.shard(), closed.origin(), closed.lastPosition());
         EventId lastSurvivor = new EventId(closed.shard(), closed.origin(), closed.lastPosition());
         listener.onHistoryLost(lastSurvivor);
         replaceLostBusts(lastSurvivor);
@@ -160,10 +160,11 @@ final class ReportStream {
             // The cursor passes an event only with its last report, so a reconnection in between repeats the first.
             return cursors.beginEvent(new EventId(report.shard(), report.origin(), position));
         }
-        cursors.completeEvent(report.shard(), report.origin(), position);
+        // It can call onRejected, whose token must not cover this report.
         if (isAnswerToRequest()) {
             requests.onReport(report);
         }
+        cursors.completeEvent(report.shard(), report.origin(), position);
         return true;
     }
 

@@ -7,11 +7,13 @@ import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.Cursor;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Report;
+import dev.mulberry.client.model.Request;
 import dev.mulberry.protocol.BooleanType;
 import dev.mulberry.protocol.ConfirmationEncoder;
 import dev.mulberry.protocol.FillBustedEncoder;
 import dev.mulberry.protocol.LogClosedEncoder;
 import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.Side;
 import java.util.Random;
@@ -23,6 +25,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ReportStreamTest extends SessionFixture {
     private String tokenOfLastReport;
+    private ResumeToken tokenOfLastConfirmation;
+    private ResumeToken tokenOfLastRejection;
 
     @BeforeEach
     void logOn() {
@@ -190,6 +194,31 @@ class ReportStreamTest extends SessionFixture {
         assertEvents("FILL 1", "confirmed a0-1-8", "lost after a0-1-8", "FILL 2");
     }
 
+    @Test
+    void aTokenStoredWithTheConfirmationOfACutoffStillAsksForTheLoss() {
+        site.getActive().sendFill(1, 10);
+        site.getActive()
+                .sendMessage(
+                        new LogClosedEncoder(),
+                        closed -> closed.shard((short) FakeSite.SHARD).lastPosition(8));
+        advanceMillis(1);
+        core.close();
+
+        startSession(OPTIONS.withResumeToken(tokenOfLastConfirmation));
+
+        assertThat(site.getActive().unconfirmedPositions).containsExactly(10L);
+    }
+
+    @Test
+    void aTokenStoredWithACollisionDoesNotCoverTheReportThatShowedIt() {
+        generateIds(1);
+        sendOrder(1);
+        site.getActive().sendReport(1, 10, report -> report.senderTag(~core.getSenderTag()));
+
+        assertEvents("REQUEST_ID_REUSED 1", "FILL 1");
+        assertThat(tokenOfLastRejection.getDeliveredCursor(FakeSite.SHARD).a()).isLessThan(10);
+    }
+
     @ParameterizedTest
     @CsvSource({
         "0, 9, 'busted by a0-1-10;lost after a0-1-9;busted by b0-1-20'",
@@ -241,6 +270,18 @@ class ReportStreamTest extends SessionFixture {
     public void onReport(Report report) {
         super.onReport(report);
         tokenOfLastReport = core.getResumeToken().toString();
+    }
+
+    @Override
+    public void onConfirmed(int shard, int origin, long position) {
+        super.onConfirmed(shard, origin, position);
+        tokenOfLastConfirmation = core.getResumeToken();
+    }
+
+    @Override
+    public void onRejected(Request request, Reason reason, String detail) {
+        super.onRejected(request, reason, detail);
+        tokenOfLastRejection = core.getResumeToken();
     }
 
     private void restartFromTokenOfLastReport() {
