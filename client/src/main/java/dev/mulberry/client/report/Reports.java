@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Reads trades and open requests from all shards of a session's site. An operator or viewer gets those of every
@@ -129,14 +130,18 @@ public final class Reports {
     /**
      * Opens the selected trades that are stable now and follow {@code start}. To follow the trades, repeat it with each
      * reader's end token, at any site: each trade is then delivered once, and those of an instrument in history order.
-     * A bust delivers its trade once more, as {@code BUSTED} and with the time of the bust.
+     * A bust delivers its trade once more, as {@code BUSTED} and with the time of the bust. This or the reader fails
+     * with {@code HISTORY_LOST} if the venue was restored from a backup that precedes {@code start}.
      */
     public CompletableFuture<TradeReader> readStableTrades(TradeSelection selection, EventToken start) {
         if (start.cursors().size() != shardCount) {
             throw new IllegalArgumentException(
                     "the token has " + start.cursors().size() + " shards, but this venue has " + shardCount);
         }
-        return queryShards(selection.filter(), shard -> findStableEnd(shard, selection.maxTimestamp()))
+        return queryShards(
+                        selection.filter(),
+                        shard -> findStableEnd(shard, selection.maxTimestamp())
+                                .thenCompose(end -> verifyStart(start.cursors().get(shard), end, selection.filter())))
                 .thenApply(ends -> createStableReader(selection, start, ends, /* bustsAsRows= */ true));
     }
 
@@ -252,8 +257,27 @@ public final class Reports {
                         : findDigest(shard, maxTimestamp).thenApply(end -> end.orElse(frontier)));
     }
 
+    /**
+     * Returns {@code end}, or fails with {@code HISTORY_LOST} if a restore has voided a position of {@code start} that
+     * follows it. The reads of the other logs check their own starts.
+     */
+    private CompletableFuture<HistoryDigest> verifyStart(Cursor start, HistoryDigest end, ReportFilter filter) {
+        return joinAll(IntStream.range(0, Protocol.MAX_SITE_COUNT)
+                        .filter(origin ->
+                                start.getPosition(origin) > end.cursor().getPosition(origin))
+                        .mapToObj(origin ->
+                                new LogRange(end.shard(), origin, start.getPosition(origin), start.getPosition(origin)))
+                        .map(range -> queryIfCaughtUp(ReportQueries.readTrades(range, 0, filter)))
+                        .toList())
+                .thenApply(pages -> end);
+    }
+
     private CompletableFuture<Optional<HistoryDigest>> findDigest(int shard, long timestamp) {
-        return source.sendQuery(Queries.readDigest(shard, timestamp))
+        return queryIfCaughtUp(Queries.readDigest(shard, timestamp));
+    }
+
+    private <T> CompletableFuture<Optional<T>> queryIfCaughtUp(Query<T> query) {
+        return source.sendQuery(query)
                 .thenApply(Optional::of)
                 .exceptionallyCompose(failure -> failure.getCause() instanceof MulberryException refusal
                                 && refusal.getReason() == Reason.NOT_CAUGHT_UP

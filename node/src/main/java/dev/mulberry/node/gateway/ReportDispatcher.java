@@ -52,15 +52,11 @@ final class ReportDispatcher {
     void addStream(Session session, Cursor unconfirmed) {
         for (int origin = 0; origin < Protocol.MAX_SITE_COUNT; origin++) {
             long claimedPosition = session.getDeliveredPosition(shardId, origin);
-            long deliveredPosition = progress.clampToCutoff(origin, claimedPosition);
-            long fillPosition = progress.clampToCutoff(origin, unconfirmed.get(origin));
-            if (fillPosition != unconfirmed.get(origin)) {
-                session.sendLogClosed(shardId, origin, fillPosition);
-            } else if (deliveredPosition != claimedPosition) {
-                session.sendLogClosed(shardId, origin, deliveredPosition);
-            }
-            session.setDeliveredPosition(shardId, origin, deliveredPosition);
-            confirmations.addUnorderedFills(session, origin, fillPosition);
+            long fillPosition = unconfirmed.get(origin);
+            progress.sendPassedCutoffs(session, origin, Math.min(fillPosition, claimedPosition));
+            progress.sendPassedCutoffs(session, origin, Math.max(fillPosition, claimedPosition));
+            session.setDeliveredPosition(shardId, origin, progress.clampToCutoff(origin, claimedPosition));
+            confirmations.addUnorderedFills(session, origin, progress.clampToCutoff(origin, fillPosition));
         }
         replays.addStream(session);
     }
@@ -111,7 +107,7 @@ final class ReportDispatcher {
         long survivingPosition = progress.clampToCutoff(origin, position);
         session.setDeliveredPosition(shardId, origin, survivingPosition);
         if (confirmations.removeLostFills(session, origin, progress) || survivingPosition != position) {
-            session.sendLogClosed(shardId, origin, lastPosition);
+            progress.sendPassedCutoffs(session, origin, lastPosition + 1);
         }
     }
 

@@ -79,9 +79,23 @@ final class ShardProgress {
     /** Tells the session each cut-off that its cursor has passed. A read can pass one without any report. */
     void sendPassedCutoffs(Session session, Cursor clientCursor) {
         for (int origin = 0; origin < Protocol.MAX_SITE_COUNT; origin++) {
-            long position = clampToCutoff(origin, clientCursor.get(origin));
-            if (position != clientCursor.get(origin)) {
-                session.sendLogClosed(shardId, origin, position);
+            sendPassedCutoffs(session, origin, clientCursor.get(origin));
+        }
+    }
+
+    /**
+     * Tells the session, oldest first, the cut-off of each incarnation that has void events up to {@code position}. A
+     * restore ends all incarnations since its backup at one index, although the session may know a later cut-off.
+     */
+    void sendPassedCutoffs(Session session, int origin, long position) {
+        long lastPosition = clampToCutoff(origin, position);
+        if (lastPosition == position) {
+            return;
+        }
+        for (int incarnation = 0; incarnation <= LogPosition.getIncarnation(position); incarnation++) {
+            long cutoff = LogPosition.pack(incarnation, LogPosition.getIndex(lastPosition));
+            if (cutoffs[getCutoffSlot(origin, cutoff)] == cutoff) {
+                session.sendLogClosed(shardId, origin, cutoff);
             }
         }
     }
