@@ -413,7 +413,7 @@ class VenueSessionTest {
                         .errors())
                 .contains("another cluster");
 
-        Files.writeString(checkpointFile, checkpoint.replaceFirst("2(( \\S+){3}).*", "1$1"));
+        Files.writeString(checkpointFile, checkpoint.replaceFirst("3 \\S+(( \\S+){3}).*", "1$1"));
         followUntilPosted(file, "", "VERIFIED4");
         assertThat(file).content().containsOnlyOnce("VERIFIED1").containsOnlyOnce("VERIFIED4");
     }

@@ -15,14 +15,18 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The output of {@code history export --follow} or {@code trades export --follow}, which holds each row once however
@@ -33,6 +37,7 @@ import java.util.stream.IntStream;
  */
 public final class FollowedFile implements AutoCloseable {
     private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(1);
+    private static final int CHECKSUM_BYTES = 64 * 1024;
     private static final Pattern ROW_START = Pattern.compile(
             "((?<historyPrefix>\\d+,|\\{\"shard\":\\d+,\"event_id\":\")|\\{\"fill_id\":\")?(?<id>[abc]\\d+-\\d+-\\d+)");
 
@@ -42,6 +47,7 @@ public final class FollowedFile implements AutoCloseable {
     private final SortedMap<Integer, ShardDigest> digestsByShard = new TreeMap<>();
     private final FileChannel channel;
     private final Path file;
+    private final @Nullable Object fileKey;
     private final Path checkpointFile;
     private final String selection;
     private List<String> historyColumns = CsvRowWriter.HISTORY_COLUMNS;
@@ -50,9 +56,10 @@ public final class FollowedFile implements AutoCloseable {
     private long checkpointNanos;
     private boolean hasUnsavedDigest;
 
-    private FollowedFile(FileChannel channel, Path file, String selection, EventToken start) {
+    private FollowedFile(FileChannel channel, Path file, String selection, EventToken start) throws IOException {
         this.channel = channel;
         this.file = file;
+        fileKey = Files.readAttributes(file, BasicFileAttributes.class).fileKey();
         this.selection = selection;
         checkpointFile = getCheckpointFile(file);
         token = start;
@@ -108,6 +115,14 @@ public final class FollowedFile implements AutoCloseable {
     /** Ignores a checkpoint that was left behind when an ordinary export took the name of a followed file. */
     public static boolean hasCheckpoint(Path file) throws IOException {
         return Files.exists(getCheckpointFile(file)) && !isOrdinaryExport(file);
+    }
+
+    /** A follower that is started again could take an export of trades for its own rows. */
+    static void requireNoCheckpoint(Path file) {
+        if (Files.exists(getCheckpointFile(file))) {
+            throw new IllegalArgumentException(getCheckpointFile(file)
+                    + " belongs to an export with --follow; move it with the file of that export, or name a new file");
+        }
     }
 
     /** Returns digests of the history that the rows came from. */
@@ -184,20 +199,40 @@ public final class FollowedFile implements AutoCloseable {
             writeCheckpoint();
             appendText(header);
         }
-        if (header.equals(ExportFormat.CSV.formatHistoryHeader())
-                && hasHeader(ExportFormat.CSV.formatHeader(CsvRowWriter.EARLIER_HISTORY_COLUMNS))) {
+        boolean isHistory = header.equals(ExportFormat.CSV.formatHistoryHeader());
+        if (isHistory && hasHeader(ExportFormat.CSV.formatHeader(CsvRowWriter.EARLIER_HISTORY_COLUMNS))) {
             historyColumns = CsvRowWriter.EARLIER_HISTORY_COLUMNS;
         } else if (!hasHeader(header)) {
-            throw new IllegalArgumentException(
-                    file + " has other columns than this release writes; continue in a new file with --token " + token);
+            throw new IllegalArgumentException(file + " has other columns than this release writes; "
+                    + (isHistory ? "continue in a new file with --token " + token : "name a new file"));
         }
         writeCheckpoint();
     }
 
     private boolean hasHeader(String header) throws IOException {
-        ByteBuffer actualHeader = ByteBuffer.allocate(header.length());
-        channel.read(actualHeader, 0);
-        return actualHeader.flip().equals(UTF_8.encode(header));
+        return readBytes(0, header.length()).equals(UTF_8.encode(header));
+    }
+
+    private ByteBuffer readBytes(long position, int length) throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate(length);
+        channel.read(bytes, position);
+        return bytes.flip();
+    }
+
+    private int computeChecksum(long length) throws IOException {
+        int checkedLength = (int) Math.min(length, CHECKSUM_BYTES);
+        CRC32C checksum = new CRC32C();
+        checksum.update(readBytes(length - checkedLength, checkedLength));
+        return (int) checksum.getValue();
+    }
+
+    private boolean isRowBoundary(long position) throws IOException {
+        return position == 0 || readBytes(position - 1, 1).equals(UTF_8.encode("\n"));
+    }
+
+    private IllegalArgumentException describeOtherFile() {
+        return new IllegalArgumentException(
+                file + " is not the file that " + checkpointFile + " was written for; restore it, or name a new file");
     }
 
     /** Adopts the checkpoint's token, and returns its length. */
@@ -214,12 +249,16 @@ public final class FollowedFile implements AutoCloseable {
             throw new IllegalArgumentException(file + " has " + channel.size() + " bytes, but " + checkpointFile
                     + " covers " + length + "; restore it, or name a new file");
         }
+        int checksum = computeChecksum(length);
+        if (!isRowBoundary(length) || checkpoint.checksum().orElse(checksum) != checksum) {
+            throw describeOtherFile();
+        }
         return length;
     }
 
     /**
      * Advances the token over the rows after {@code syncedLength}, and returns where they end. A crash can leave a
-     * partial row, and a power loss zeros.
+     * partial row or only the header, and a power loss zeros. Any other line is not this program's to remove.
      */
     private long readCompleteRows(long syncedLength) throws IOException {
         InputStream input = new BufferedInputStream(Channels.newInputStream(channel.position(syncedLength)));
@@ -230,6 +269,11 @@ public final class FollowedFile implements AutoCloseable {
             if (value == '\n') {
                 Matcher id = ROW_START.matcher(row);
                 if (!id.lookingAt()) {
+                    boolean isOnlyHeader =
+                            ExportFormat.ofFile(file) == ExportFormat.CSV && row.length() == channel.size();
+                    if (!isOnlyHeader) {
+                        throw describeOtherFile();
+                    }
                     break;
                 }
                 Matcher bustId = BUST_ID.matcher(row);
@@ -243,12 +287,30 @@ public final class FollowedFile implements AutoCloseable {
     }
 
     public void appendText(String text) throws IOException {
+        long position = channel.position();
+        requireUnchangedFile(position);
         Channels.newOutputStream(channel).write(text.getBytes(UTF_8));
+        requireUnchangedFile(position);
+    }
+
+    /** A truncation just before the write at {@code rowPosition} shows only as zeros ahead of it. */
+    private void requireUnchangedFile(long rowPosition) throws IOException {
+        boolean hasSameName = Files.exists(file)
+                && Objects.equals(
+                        fileKey,
+                        Files.readAttributes(file, BasicFileAttributes.class).fileKey());
+        if (!hasSameName || channel.size() != channel.position() || !isRowBoundary(rowPosition)) {
+            throw new IllegalStateException("another program has moved, replaced or changed " + file
+                    + "; the same command continues it if it still has its rows");
+        }
     }
 
     public void writeCheckpoint() throws IOException {
         channel.force(/* metaData= */ true);
-        new Checkpoint(channel.position(), selection, token, getDigests()).writeFile(checkpointFile);
+        long length = channel.position();
+        int checksum = computeChecksum(length);
+        requireUnchangedFile(length);
+        new Checkpoint(length, OptionalInt.of(checksum), selection, token, getDigests()).writeFile(checkpointFile);
         checkpointToken = token;
         hasUnsavedDigest = false;
         checkpointNanos = System.nanoTime();

@@ -49,6 +49,7 @@ public final class TradeFile {
      */
     public long writeTrades(Supplier<TradeReader> readerSupplier) throws IOException, InterruptedException {
         NewFiles.writeFile(file, temporaryFile -> {
+            FollowedFile.requireNoCheckpoint(file);
             TradeReader reader = readerSupplier.get();
             try (OutputStream output = Files.newOutputStream(temporaryFile)) {
                 output.write(formatHeader().getBytes(UTF_8));

@@ -71,6 +71,56 @@ class FollowedFileTest {
         assertThat(file).content().isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void refusesAnotherFileBesideItsCheckpoint(int coveredRowCount) throws IOException {
+        try (FollowedFile followed = FollowedFile.open(file, "all", BEGINNING)) {
+            followed.appendBatch(createBatch(1, coveredRowCount), FORMATTER);
+            followed.writeCheckpoint();
+        }
+        String expected = coveredRowCount == 0
+                ? Files.readString(file) + "a line of another program\n"
+                : Files.readString(file).replace("b2-1-1", "b2-1-7");
+        Files.writeString(file, expected);
+
+        assertThatThrownBy(() -> FollowedFile.open(file, "all", BEGINNING)).hasMessageContaining("name a new file");
+        assertThat(file).content().isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"replaced", "moved", "truncated"})
+    void failsInsteadOfWritingToAFileThatAnotherProgramHasChanged(String change) throws IOException {
+        Path otherFile = file.resolveSibling("other");
+        try (FollowedFile followed = FollowedFile.open(file, "all", BEGINNING)) {
+            followed.appendBatch(createBatch(1, 1), FORMATTER);
+            followed.writeCheckpoint();
+            byte[] contents = Files.readAllBytes(file);
+            switch (change) {
+                case "replaced" -> Files.move(Files.write(otherFile, contents), file, StandardCopyOption.ATOMIC_MOVE);
+                case "moved" -> Files.move(file, otherFile);
+                default -> Files.write(file, new byte[0]);
+            }
+
+            assertThatThrownBy(() -> followed.appendBatch(createBatch(2, 2), FORMATTER))
+                    .hasMessageContaining("another program");
+            assertThatThrownBy(followed::writeCheckpoint).hasMessageContaining("another program");
+            Files.write(file, contents);
+        }
+
+        try (FollowedFile followed = FollowedFile.open(file, "all", BEGINNING)) {
+            assertThat(followed.getToken()).isEqualTo(createBatch(1, 1).token());
+        }
+    }
+
+    @Test
+    void anExportOfTradesDoesNotTakeTheNameOfAFollowedFile() throws IOException {
+        FollowedFile.open(file, "all", BEGINNING).close();
+        Files.delete(file);
+
+        assertThatThrownBy(() -> new TradeFile(file).writeTrades(() -> null)).hasMessageContaining(".token");
+        assertThat(file).doesNotExist();
+    }
+
     @Test
     void refusesADamagedToken() {
         String token = BEGINNING.toString();
