@@ -17,5 +17,6 @@ The only Python was an example that packed the wire format by hand. It could not
 - **A `float` price and an unknown member are errors.** A misspelt `time_in_force` would otherwise trade as IOC.
 - **An in-tree build backend of 40 lines.** setuptools needs a download under pip's build isolation, and a wheel in the repository would go stale.
 - **At the end of its input the command waits only 2 s.** The first draft waited for every answer. If Python died with a cancel pending in a partition, that would have delayed cancel-on-disconnect by 30 s.
+- **No thread of the application holds a lock that an answer needs.** See [the hangs](../bugs/clients/python-session-hangs.md).
 
 The hand-packed example stays as `examples/wire_protocol.py`, because it is the only client that shows that `docs/integrating/protocol.md` suffices without the generated codecs.

@@ -50,8 +50,9 @@ def decode_result(answer: JsonObject) -> Any:
     return answer["result"]
 
 
-def decode_outcome(answer: JsonObject) -> Outcome:
-    request_id = answer.get("request_id")
+def decode_outcome(answer: JsonObject, resent_id: int | None) -> Outcome:
+    """No error shows that an earlier copy of resent_id has not run, not even that of a malformed line."""
+    request_id = answer.get("request_id", resent_id)
     if "error" in answer:
         reason = answer["error"]["reason"]
         was_sent = request_id is not None or reason == "OUTCOME_UNKNOWN"

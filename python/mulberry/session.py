@@ -2,13 +2,16 @@
 
 import os
 import shutil
+import time
 import warnings
 from collections.abc import Callable
 from concurrent.futures import Future
+from functools import partial
 from pathlib import Path
 from typing import Any, Generic, Self, TypeVar
 
 from . import _codec
+from ._call import Call
 from ._codec import JsonObject
 from ._process import SessionProcess
 from .errors import MulberryError
@@ -39,6 +42,7 @@ T = TypeVar("T")
 
 DEFAULT_TIMEOUT_SECONDS = 30.0
 _READ_TIMEOUT_SECONDS = 60.0
+_READ_MARGIN_SECONDS = 1.0
 
 
 def _to_millis(seconds: float) -> int:
@@ -52,19 +56,30 @@ class Stream(Generic[T]):
         self._process = process
         self._stream_id = stream_id
         self._decode = decode
-        self._pending_read: Future[Any] | None = None
+        self._pending_read: Call[T | None] | None = None
         self._closed = False
 
     def read_next(self, timeout: float) -> T | None:
         """Returns the next item, or None if there is none within timeout seconds."""
-        # After a KeyboardInterrupt the earlier read is still pending, and its item must not be skipped.
-        if self._pending_read is None:
-            members = {"stream": self._stream_id, "timeout_ms": _to_millis(timeout)}
-            self._pending_read = self._process.start_call("read_stream", members, _codec.decode_result)
-        self._pending_read.exception()
-        read, self._pending_read = self._pending_read, None
-        result = read.result()
-        return None if result is None else self._decode(result)
+        deadline = time.monotonic() + timeout
+        while True:
+            # After a KeyboardInterrupt the earlier read is still pending, and its item must not be skipped.
+            is_new_read = self._pending_read is None
+            if self._pending_read is None:
+                members = {"stream": self._stream_id, "timeout_ms": _to_millis(max(deadline - time.monotonic(), 0))}
+                self._pending_read = self._process.create_call("read_stream", members, self._decode_item)
+            self._process.enqueue_call(self._pending_read)
+            if not self._pending_read.wait_for_answer(deadline - time.monotonic() + is_new_read * _READ_MARGIN_SECONDS):
+                return None
+            try:
+                item = self._pending_read.result()
+            except MulberryError:
+                self._pending_read = None
+                raise
+            # The interpreter runs a signal handler only at a call or a backward jump, and none precedes the return.
+            self._pending_read = None
+            if item is not None or is_new_read:
+                return item
 
     def close(self) -> None:
         """Ends the stream, and an iteration over it in another thread."""
@@ -93,6 +108,10 @@ class Stream(Generic[T]):
     def __exit__(self, *exception_info: object) -> None:
         self.close()
 
+    def _decode_item(self, answer: JsonObject) -> T | None:
+        result = _codec.decode_result(answer)
+        return None if result is None else self._decode(result)
+
 
 class Session:
     """One account's connection to one site, which reconnects and resends by itself. Thread-safe.
@@ -112,14 +131,19 @@ class Session:
         wait: Stage = Stage.OUTCOME,
         timeout: float = DEFAULT_TIMEOUT_SECONDS,
         resend: bool = False,
+        first_site: str | None = None,
     ) -> Future[Outcome]:
         """Sends request without waiting. The requests of one thread reach the venue in order.
 
         The future completes at the stage wait or, after timeout seconds, with the stage that the request has reached.
-        Set resend for a request_id that any process may have sent before.
+        Set resend for a request_id that any process may have sent before, and first_site to the site that it was
+        sent to. A resend starts only there. Otherwise it repeats this site's answer or, without one, is resolved.
         """
         members = _codec.encode_request(request) | {"wait": wait, "timeout_ms": _to_millis(timeout), "resend": resend}
-        return self._process.start_call(request.method, members, _codec.decode_outcome)
+        if first_site is not None:
+            members["first_site"] = first_site
+        decode = partial(_codec.decode_outcome, resent_id=request.request_id if resend else None)
+        return self._process.start_call(request.method, members, decode, timeout)
 
     def buy(
         self, instrument: str, price: Price, quantity: int, time_in_force: TimeInForce = TimeInForce.IOC
@@ -144,7 +168,7 @@ class Session:
         return self.submit(Cancel(instrument, target_request_id)).result()
 
     def cancel_all(self, instrument: str | None = None) -> Outcome:
-        """Returns once this site has accepted the mass cancel."""
+        """Returns once this site has accepted the mass cancel, or after the timeout with ANSWER if only another has."""
         return self.submit(MassCancel(instrument)).result()
 
     def generate_request_id(self) -> int:
@@ -156,7 +180,7 @@ class Session:
     ) -> Resolution:
         """Cancels a request whose outcome is unknown, at any site, and returns what it did."""
         members = {"instrument": instrument, "target_request_id": request_id, "timeout_ms": _to_millis(timeout)}
-        return _codec.decode_resolution(self._call("resolve", members))
+        return _codec.decode_resolution(self._call("resolve", members, timeout))
 
     def get_book(self, instrument: str, depth: int = 10) -> Book:
         return _codec.decode_book(self._call("get_book", {"instrument": instrument, "depth": depth}))
@@ -220,8 +244,8 @@ class Session:
     def __exit__(self, *exception_info: object) -> None:
         self.close()
 
-    def _call(self, method: str, members: JsonObject) -> Any:
-        return self._process.start_call(method, members, _codec.decode_result).result()
+    def _call(self, method: str, members: JsonObject, timeout: float | None = None) -> Any:
+        return self._process.start_call(method, members, _codec.decode_result, timeout).result()
 
 
 def connect(

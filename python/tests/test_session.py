@@ -1,20 +1,63 @@
 """Tests the installed package against the three-site cluster that PythonPackageTest.java starts and describes."""
 
+import concurrent.futures
+import itertools
 import json
 import os
 import signal
 import subprocess
 import sys
+import tempfile
 import threading
+import time
 import unittest
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import suppress
 from decimal import Decimal
+from functools import partial
 from pathlib import Path
+from queue import SimpleQueue
+from types import FrameType
+from typing import TypeVar, cast
+from unittest.mock import patch
 
 import mulberry
 from mulberry import Fill, FillBatch, Order, Side, Stage, Stream, TimeInForce
 
 EXAMPLE_PATH = Path(__file__).resolve().parents[2] / "examples" / "buy_bond.py"
+
+FORKING_DEALER_SOURCE = """
+import os, sys, warnings, mulberry
+warnings.simplefilter("ignore", DeprecationWarning)
+session = mulberry.connect("cautious", cancel_on_disconnect=0.1)
+session.post(sys.argv[1], mulberry.Side.SELL, 101, 10)
+if os.fork() == 0:
+    try:
+        session.submit(mulberry.MassCancel())
+        print("sent", flush=True)
+    except mulberry.MulberryError as error:
+        session.close()
+        print(error.reason, flush=True)
+sys.stdin.read()
+os._exit(0)
+"""
+
+T = TypeVar("T")
+
+
+def run_with_handler(function: Callable[[], T], point_index: int, handler: Callable[[], None]) -> T:
+    """Runs handler at one of the points of function at which the interpreter can run a signal handler."""
+    point_indexes = itertools.count()
+
+    def count_point(frame: FrameType, event: str, argument: object) -> None:
+        if event in ("call", "c_return") and next(point_indexes) == point_index:
+            handler()
+
+    sys.setprofile(count_point)
+    try:
+        return function()
+    finally:
+        sys.setprofile(None)
 
 
 def read_fills(stream: Stream[FillBatch], instrument: str, fill_count: int) -> tuple[list[Fill], str]:
@@ -110,6 +153,92 @@ class SessionTest(unittest.TestCase):
         self.assertEqual(self.trader.resolve_request(self.bond, request_id), mulberry.Resolution(True, first.fills))
         self.assertFalse(self.trader.resolve_request(self.bond, self.trader.generate_request_id()).has_run)
 
+    def test_a_resend_at_another_site_returns_the_first_outcome(self) -> None:
+        order = Order(self.bond, Side.BUY, 100, 7, request_id=self.trader.generate_request_id())
+        posting = mulberry.Post(self.bond, Side.SELL, "99.5", 90_000, request_id=self.offer_id)
+        first = self.trader.submit(order).result()
+
+        with mulberry.connect("fund", site="c") as trader, mulberry.connect("bank", site="c") as dealer:
+            self.assertEqual(trader.submit(order, resend=True).result().fills, first.fills)
+            repeated = trader.submit(order, resend=True, first_site="b").result()
+            resolved = dealer.submit(posting, resend=True).result()
+        self.assertEqual((repeated.type, repeated.fills), ("FILL", first.fills))
+        self.assertEqual((resolved.type, resolved.filled_quantity), ("CANCELLED", 7))
+
+    def test_a_resend_starts_only_at_the_site_of_its_first_copy(self) -> None:
+        sent, unsent, delayed = (
+            Order(self.bond, Side.BUY, 100, 7, request_id=self.trader.generate_request_id()) for _ in range(3)
+        )
+        first = self.trader.submit(sent).result()
+        with mulberry.connect("fund", site="b") as trader:
+            self.assertEqual(trader.submit(sent, resend=True).result().fills, first.fills)
+            self.assertEqual(trader.submit(unsent, resend=True, first_site="b").result().filled_quantity, 7)
+            with self.assertRaisesRegex(mulberry.RequestRejectedError, "new id"):
+                trader.submit(delayed, resend=True).result()
+        with mulberry.connect("fund", site="c") as trader:
+            with self.assertRaisesRegex(mulberry.RequestRejectedError, "TARGET_CLOSED"):
+                trader.submit(delayed).result()
+
+    def test_an_interrupt_at_any_point_of_a_read_skips_no_fill(self) -> None:
+        def raise_interrupt() -> None:
+            raise KeyboardInterrupt
+
+        with self.dealer.stream_fills() as stream:
+            next(stream)
+            for point_index in itertools.count():
+                expected_id = self.trader.buy(self.bond, 100, 1).fills[0].fill_id
+                with suppress(KeyboardInterrupt):
+                    run_with_handler(partial(stream.read_next, 60), point_index, raise_interrupt)
+                    break
+                while (batch := stream.read_next(20)) is not None and not batch.fills:
+                    pass
+                self.assertEqual(batch and [fill.fill_id for fill in batch.fills], [expected_id], point_index)
+        self.assertGreater(point_index, 20)
+
+    def test_a_signal_handler_can_cancel_at_any_point_of_a_call(self) -> None:
+        outcomes: list[mulberry.Outcome] = []
+        for point_index in itertools.count():
+            run_with_handler(
+                partial(self.trader.buy, self.bond, 1, 1),
+                point_index,
+                lambda: outcomes.append(self.trader.cancel_all(self.bond)),
+            )
+            if len(outcomes) <= point_index:
+                break
+        self.assertGreater(len(outcomes), 20)
+
+    def test_a_callback_can_call_the_session(self) -> None:
+        books: SimpleQueue[mulberry.Book] = SimpleQueue()
+        order = self.trader.submit(Order(self.bond, Side.BUY, 100, 1), wait=Stage.CONFIRMATION)
+        order.add_done_callback(lambda _: books.put(self.trader.get_book(self.bond)))
+
+        self.assertEqual(books.get(timeout=60).instrument, self.bond)
+        self.assertEqual(concurrent.futures.wait([order], 60).done, {order})
+
+    def test_a_forked_process_neither_uses_the_session_nor_keeps_it_open(self) -> None:
+        command = [sys.executable, "-c", FORKING_DEALER_SOURCE, self.bond]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as dealer:
+            self.assertEqual(dealer.stdout and dealer.stdout.readline(), "UNAVAILABLE\n")
+            wait_for_offers(self.trader, self.bond, 90_010)
+            dealer.kill()
+            wait_for_offers(self.trader, self.bond, 90_000)
+
+    def test_the_child_ignores_sigterm_and_keeps_jvm_output_out_of_its_answers(self) -> None:
+        with mulberry.connect("cautious") as session:
+            session._process._process.terminate()
+            session._process._process.send_signal(signal.SIGQUIT)
+            deadline = time.monotonic() + 60
+            while b"thread dump" not in os.pread(session._process._error_file.fileno(), 4096, 0):
+                self.assertLess(time.monotonic(), deadline)
+                session.generate_request_id()
+
+            self.assertEqual(session.cancel_all().type, "CANCEL_PENDING")
+
+    def test_a_jvm_notice_does_not_hide_the_reason_of_a_failed_logon(self) -> None:
+        with patch.dict(os.environ, JAVA_TOOL_OPTIONS="-Xss1m"), self.assertRaises(mulberry.MulberryError) as failure:
+            mulberry.connect("fund", secret="another-secret-of-enough-length")
+        self.assertEqual(failure.exception.reason, "AUTHENTICATION_FAILED")
+
     def test_a_resend_that_cannot_be_sent_leaves_the_outcome_unknown(self) -> None:
         request_id = self.trader.generate_request_id()
         # The lookup of the symbol fails, as it does while the site is unavailable.
@@ -173,6 +302,7 @@ class SessionTest(unittest.TestCase):
             (Order(self.bond, Side.BUY, "NaN", 1), "INVALID_ARGUMENT"),
             (Order(self.bond, Side.BUY, 1, 2**64), "INVALID_ARGUMENT"),
             (Order(self.bond, Side.BUY, 1, 0), "INVALID_QUANTITY"),
+            (Order(self.bond, Side.BUY, 1, cast(int, float("nan"))), "MALFORMED_MESSAGE"),
         ]:
             with self.subTest(order), self.assertRaisesRegex(mulberry.RequestRejectedError, expected_reason):
                 self.trader.submit(order).result()
@@ -186,9 +316,6 @@ class SessionTest(unittest.TestCase):
             self.trader.buy(self.bond, 99.5, 1)  # type: ignore[arg-type]
         with self.assertRaisesRegex(mulberry.MulberryError, "INVALID_ARGUMENT"):
             self.trader.stream_fills("not a token")
-        with self.assertRaises(mulberry.MulberryError) as failure:
-            mulberry.connect("fund", secret="another-secret-of-enough-length")
-        self.assertEqual(failure.exception.reason, "AUTHENTICATION_FAILED")
 
     def test_risk_controls_are_listed_and_name_their_reason(self) -> None:
         banded = next(instrument for instrument in self.trader.list_instruments() if instrument.symbol == "BANDED")
@@ -231,6 +358,28 @@ class SessionTest(unittest.TestCase):
     def test_the_example_buys(self) -> None:
         output = subprocess.check_output([sys.executable, EXAMPLE_PATH, "fund", self.bond, "25"], text=True)
         self.assertIn("filled 25 at 99.5", output)
+
+
+class BrokenProcessTest(unittest.TestCase):
+    def connect_to_script(self, script: str) -> mulberry.Session:
+        launcher = Path(self.enterContext(tempfile.TemporaryDirectory())) / "mulberry"
+        launcher.write_text("#!/bin/sh\necho '{\"logon\":{}}'\n" + script + "\nwhile read -r line; do :; done\n")
+        launcher.chmod(0o700)
+        return self.enterContext(mulberry.connect("fund", launcher=launcher))
+
+    def test_an_unreadable_answer_ends_the_calls_and_the_session(self) -> None:
+        session = self.connect_to_script("read -r line; echo '{\"id\":1,[gc] Pause Young'")
+
+        with self.assertRaisesRegex(mulberry.OutcomeUnknownError, "unreadable"):
+            session.submit(mulberry.MassCancel()).result(20)
+        with self.assertRaisesRegex(mulberry.MulberryError, "UNAVAILABLE"):
+            session.cancel_all()
+
+    def test_a_silent_process_ends_a_call_after_its_timeout(self) -> None:
+        session = self.connect_to_script("")
+
+        with patch("mulberry._process._ANSWER_MARGIN_SECONDS", 0), self.assertRaises(mulberry.OutcomeUnknownError):
+            session.submit(mulberry.MassCancel(), timeout=0).result(20)
 
 
 class FillBatchTest(unittest.TestCase):

@@ -51,7 +51,7 @@ class PythonPackageTest {
                 .build())) {
             cluster.waitUntilReady(Duration.ofMinutes(2));
             ClusterCommands commands = new ClusterCommands(cluster);
-            String symbols = IntStream.range(0, 20)
+            String symbols = IntStream.range(0, 32)
                     .mapToObj(number -> "BOND" + number)
                     .collect(Collectors.joining("\n", "symbol\n", ""));
             commands.repeatUntilSuccessful(

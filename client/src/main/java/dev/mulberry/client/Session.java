@@ -31,6 +31,7 @@ import dev.mulberry.client.session.Prefetcher;
 import dev.mulberry.client.session.Queries;
 import dev.mulberry.client.session.Query;
 import dev.mulberry.client.session.ReferenceClock;
+import dev.mulberry.client.session.RequestIdQuery;
 import dev.mulberry.client.session.ResumeToken;
 import dev.mulberry.client.session.SessionCore;
 import dev.mulberry.client.session.TargetResolver;
@@ -285,6 +286,14 @@ public final class Session implements AutoCloseable {
      */
     public CompletableFuture<List<Report>> getRequestStatus(Instrument instrument, long requestId) {
         return sendQuery(Queries.readRequestStatus(instrument, requestId));
+    }
+
+    /**
+     * Reads whether this site has logged a request with {@code requestId}, or no longer remembers ids that old. If so,
+     * a resend cannot start it here. It reads no history, and says nothing of the other sites.
+     */
+    public CompletableFuture<Boolean> isRequestIdUsed(Instrument instrument, long requestId) {
+        return sendQuery(new RequestIdQuery(instrument.id(), requestId)).thenApply(RequestIdQuery.Status::mayHaveRun);
     }
 
     /**

@@ -35,10 +35,10 @@ final class BookStream extends PolledStream {
     }
 
     @Override
-    CompletableFuture<JsonNode> takeItem() {
+    JsonNode takeItem() {
         JsonNode item = Results.describeBook(Objects.requireNonNull(unreadBook));
         unreadBook = null;
-        return CompletableFuture.completedFuture(item);
+        return item;
     }
 
     @Override

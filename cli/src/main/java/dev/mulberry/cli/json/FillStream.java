@@ -8,7 +8,6 @@ import dev.mulberry.client.model.FillBust;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.session.SessionListener;
-import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
@@ -21,9 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class FillStream extends PolledStream implements SessionListener {
     static final int REPORT_WINDOW_BYTES = 1 << 20;
     private static final int PAUSE_REPORT_COUNT = 4096;
+    private static final int LOOKUP_RETRY_MILLIS = 100;
 
     private final boolean includesAllReports;
     private final List<Report> reports = new ArrayList<>();
@@ -44,6 +42,13 @@ final class FillStream extends PolledStream implements SessionListener {
 
     private final List<EventId> lastSurvivorIds = new ArrayList<>();
     private final SortedSet<Integer> unreachableSites = new TreeSet<>();
+
+    /** The symbol of a report about all instruments is empty. */
+    private final Map<Integer, String> symbolsById = new HashMap<>(Map.of(Protocol.ALL_INSTRUMENTS, ""));
+
+    /** While it is not empty there is no batch, so that a read can time out without losing one. */
+    private final SortedSet<Integer> unknownInstrumentIds = new TreeSet<>();
+
     private volatile @Nullable Session session;
 
     /** Initially true, so that the first batch gives the reader a token before any fill. */
@@ -51,8 +56,8 @@ final class FillStream extends PolledStream implements SessionListener {
 
     private boolean isPaused;
 
-    /** Set once a batch could not be delivered. A later one would have a token that skips it. */
-    private @Nullable Throwable batchFailure;
+    private boolean isLookingUp;
+    private boolean isClosed;
 
     FillStream(boolean includesAllReports) {
         this.includesAllReports = includesAllReports;
@@ -61,12 +66,14 @@ final class FillStream extends PolledStream implements SessionListener {
     /** Must precede the first read. */
     void setSession(Session newSession) {
         session = newSession;
+        newSession.getExecutor().execute(this::lookUpSymbols);
     }
 
     @Override
     public void onReport(Report report) {
         if (report.isFill() || report.type() == ReportType.QUOTE_PROTECTION_TRIGGERED || includesAllReports) {
             reports.add(report);
+            requireSymbol(report.instrumentId());
             Session current = session;
             if (!isPaused && reports.size() >= PAUSE_REPORT_COUNT && current != null) {
                 isPaused = true;
@@ -79,6 +86,7 @@ final class FillStream extends PolledStream implements SessionListener {
     @Override
     public void onFillBusted(FillBust bust) {
         busts.add(bust);
+        requireSymbol(bust.instrumentId());
         onChange();
     }
 
@@ -103,6 +111,7 @@ final class FillStream extends PolledStream implements SessionListener {
 
     @Override
     public void onClosed(@Nullable MulberryException cause) {
+        isClosed = true;
         onFailure(cause != null ? cause : new MulberryException(Reason.UNAVAILABLE, "the stream is closed"));
     }
 
@@ -113,27 +122,29 @@ final class FillStream extends PolledStream implements SessionListener {
 
     @Override
     boolean hasItem() {
-        return batchFailure != null
-                || hasNewState
-                || !reports.isEmpty()
-                || !busts.isEmpty()
-                || !lastConfirmedIds.isEmpty()
-                || !lastSurvivorIds.isEmpty();
+        return unknownInstrumentIds.isEmpty()
+                && (hasNewState
+                        || !reports.isEmpty()
+                        || !busts.isEmpty()
+                        || !lastConfirmedIds.isEmpty()
+                        || !lastSurvivorIds.isEmpty());
     }
 
     @Override
-    CompletableFuture<JsonNode> takeItem() {
-        if (batchFailure != null) {
-            return CompletableFuture.failedFuture(batchFailure);
-        }
+    JsonNode takeItem() {
         ObjectNode batch = Results.createObject()
                 .put("token", getSession().getResumeToken().join().toString());
         batch.set("confirmed_through", Results.describeTexts(lastConfirmedIds.values()));
         batch.set("lost_after", Results.describeTexts(lastSurvivorIds));
         batch.set("unreachable_sites", Results.describeSites(unreachableSites));
-        List<Report> takenReports = List.copyOf(reports);
+        batch.set(
+                "busts",
+                Results.describeAll(busts, bust -> Results.describeBust(bust, getSymbol(bust.instrumentId()))));
+        batch.set(
+                "reports",
+                Results.describeAll(
+                        reports, report -> Results.describeReport(report, getSymbol(report.instrumentId()))));
         reports.clear();
-        List<FillBust> takenBusts = List.copyOf(busts);
         busts.clear();
         lastConfirmedIds.clear();
         lastSurvivorIds.clear();
@@ -142,34 +153,44 @@ final class FillStream extends PolledStream implements SessionListener {
             isPaused = false;
             getSession().setReportsPaused(false);
         }
-        Map<Integer, CompletableFuture<String>> symbolsById = new HashMap<>();
-        IntStream.concat(
-                        takenReports.stream().mapToInt(Report::instrumentId),
-                        takenBusts.stream().mapToInt(FillBust::instrumentId))
-                .forEach(id -> symbolsById.computeIfAbsent(id, this::findSymbol));
-        IntFunction<String> symbols =
-                id -> Objects.requireNonNull(symbolsById.get(id)).join();
-        return CompletableFuture.allOf(symbolsById.values().toArray(CompletableFuture<?>[]::new))
-                .whenComplete((_, failure) -> batchFailure = failure)
-                .thenApply(_ -> {
-                    batch.set(
-                            "busts",
-                            Results.describeAll(
-                                    takenBusts,
-                                    bust -> Results.describeBust(bust, symbols.apply(bust.instrumentId()))));
-                    return batch.set(
-                            "reports",
-                            Results.describeAll(
-                                    takenReports,
-                                    report -> Results.describeReport(report, symbols.apply(report.instrumentId()))));
-                });
+        return batch;
     }
 
-    /** The symbol of a report about all instruments is empty. */
-    private CompletableFuture<String> findSymbol(int instrumentId) {
-        return instrumentId == Protocol.ALL_INSTRUMENTS
-                ? CompletableFuture.completedFuture("")
-                : getSession().findInstrument(instrumentId).thenApply(Instrument::symbol);
+    private String getSymbol(int instrumentId) {
+        return Objects.requireNonNull(symbolsById.get(instrumentId));
+    }
+
+    private void requireSymbol(int instrumentId) {
+        if (!symbolsById.containsKey(instrumentId) && unknownInstrumentIds.add(instrumentId)) {
+            lookUpSymbols();
+        }
+    }
+
+    /**
+     * Repeats a lookup until it succeeds, because a node can get a fill before the instrument. It starts at the lowest
+     * id, whose answer has the following instruments too.
+     */
+    private void lookUpSymbols() {
+        Session current = session;
+        if (current == null || isLookingUp || isClosed || unknownInstrumentIds.isEmpty()) {
+            return;
+        }
+        isLookingUp = true;
+        var _ = current.findInstrument(unknownInstrumentIds.first()).whenComplete((instrument, failure) -> {
+            if (failure == null) {
+                symbolsById.put(instrument.id(), instrument.symbol());
+                unknownInstrumentIds.remove(instrument.id());
+                onChange();
+            }
+            var _ = current.getExecutor()
+                    .schedule(
+                            () -> {
+                                isLookingUp = false;
+                                lookUpSymbols();
+                            },
+                            failure == null ? 0 : LOOKUP_RETRY_MILLIS,
+                            TimeUnit.MILLISECONDS);
+        });
     }
 
     @Override

@@ -1,6 +1,8 @@
 package dev.mulberry.cli.json;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -23,23 +25,16 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Reads calls, starts them in their order, and writes one answer for each as it completes. */
 public final class JsonSession {
-    /** Beyond this many unwritten answers, no input is read. */
-    private static final int MAX_PENDING_CALL_COUNT = 16_384;
-
-    private static final int DRAIN_TIMEOUT_SECONDS = 2;
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
     private static final int MAX_STREAM_COUNT = 4096;
     private static final int DEFAULT_BOOK_DEPTH = 10;
     private static final int DEFAULT_BOOK_INTERVAL_MILLIS = 50;
@@ -49,65 +44,49 @@ public final class JsonSession {
             .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS, DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .build();
 
-    /** Opens another session of the same account at the same site. */
+    /** Opens another session of the same account. */
     public interface SessionFactory {
-        CompletableFuture<Session> openSession(UnaryOperator<SessionOptions> optionsChange, SessionListener listener);
+        CompletableFuture<Session> openSession(
+                int site, UnaryOperator<SessionOptions> optionsChange, SessionListener listener);
     }
-
-    private final Semaphore callPermits = new Semaphore(MAX_PENDING_CALL_COUNT);
-
-    /** An empty element ends the writer. */
-    private final BlockingQueue<Optional<ObjectNode>> answers = new LinkedBlockingQueue<>();
 
     private final Map<Long, PolledStream> streamsById = new ConcurrentHashMap<>();
     private final AtomicLong lastStreamId = new AtomicLong();
     private final Session session;
     private final SessionFactory sessionFactory;
+    private final RequestQueue requestQueue;
     private final RequestCalls requests;
 
     public JsonSession(Session session, SessionFactory sessionFactory) {
         this.session = session;
         this.sessionFactory = sessionFactory;
-        requests = new RequestCalls(session);
+        requestQueue = new RequestQueue(new SymbolLookups(
+                session.getLogon().getSite(), session.getLogon().siteCount(), this::openDirectory));
+        requests = new RequestCalls(session, requestQueue);
     }
 
     /** Returns after the end of {@code input}, once every call is answered. */
     public void serveCalls(BufferedReader input, PrintWriter output) throws IOException, InterruptedException {
         output.println(Results.createObject().set("logon", Results.describeLogon(session.getLogon())));
         output.flush();
-        Thread writer = Thread.ofPlatform().name("json-writer").daemon().start(() -> writeAnswers(output));
+        AnswerWriter answers = new AnswerWriter(output);
+        answers.start();
         for (String line = input.readLine(); line != null; line = input.readLine()) {
             if (!line.isBlank()) {
-                callPermits.acquire();
-                startCall(line);
+                answers.beginCall();
+                var _ = startCall(line).thenAccept(answers::addAnswer);
             }
         }
         streamsById.values().forEach(PolledStream::close);
-        if (!callPermits.tryAcquire(MAX_PENDING_CALL_COUNT, DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+        while (!answers.awaitAllAnswers(DRAIN_TIMEOUT)) {
             // The other process may have died, and cancel-on-disconnect starts only when the session ends.
+            requestQueue.failRequests(new MulberryException(Reason.UNAVAILABLE, "the session is closed"));
             session.close();
-            callPermits.acquire(MAX_PENDING_CALL_COUNT);
-        }
-        answers.add(Optional.empty());
-        writer.join();
-    }
-
-    private void writeAnswers(PrintWriter output) {
-        try {
-            for (Optional<ObjectNode> answer = answers.take(); answer.isPresent(); answer = answers.take()) {
-                output.print(answer.get() + "\n");
-                if (answers.isEmpty()) {
-                    output.flush();
-                }
-                callPermits.release();
-            }
-            output.flush();
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
         }
     }
 
-    private void startCall(String line) {
+    /** Returns a future for the answer. It does not block, because a later line can be a cancel. */
+    private CompletableFuture<ObjectNode> startCall(String line) {
         ObjectNode answer = Results.createObject();
         CompletableFuture<ObjectNode> members;
         try {
@@ -115,14 +94,29 @@ public final class JsonSession {
             answer.set("id", object.get("id"));
             members = dispatchCall(new Call(object));
         } catch (JsonProcessingException e) {
-            answer.putNull("id");
+            answer.set("id", findLeadingId(line));
             members = CompletableFuture.failedFuture(new MulberryException(
                     Reason.MALFORMED_MESSAGE, "the line is not one JSON object: " + e.getOriginalMessage()));
-        } catch (IllegalArgumentException | CompletionException e) {
+        } catch (RuntimeException e) {
             members = CompletableFuture.failedFuture(e);
         }
-        var _ = members.whenComplete((values, failure) -> answers.add(Optional.of(
-                failure == null ? answer.setAll(values) : answer.set("error", Results.describeError(failure)))));
+        return members.handle((values, failure) ->
+                failure == null ? answer.setAll(values) : answer.set("error", Results.describeError(failure)));
+    }
+
+    /** Returns the id of a malformed line if it is the first member, so that the caller can match the answer. */
+    private static @Nullable JsonNode findLeadingId(String line) {
+        try (JsonParser parser = JSON.createParser(line)) {
+            return parser.nextToken() == JsonToken.START_OBJECT
+                            && "id".equals(parser.nextFieldName())
+                            && parser.nextToken() != null
+                    ? JSON.reader()
+                            .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                            .readTree(parser)
+                    : null;
+        } catch (IOException _) {
+            return null;
+        }
     }
 
     private CompletableFuture<ObjectNode> dispatchCall(Call call) {
@@ -146,12 +140,12 @@ public final class JsonSession {
                 () -> session.listInstrumentDetails()
                         .thenApplyAsync(list -> Results.describeAll(list, Results::describeInstrument));
             case "list_open_requests" -> {
-                ReportFilter filter = new ReportFilter(
-                        call.getText("account", ""),
-                        call.getText("firm", ""),
-                        call.hasMember("instrument") ? requests.findInstrument(call) : null);
-                yield () -> session.getReports()
-                        .listOpenRequests(filter)
+                String account = call.getText("account", "");
+                String firm = call.getText("firm", "");
+                CompletableFuture<ReportFilter> filter = call.hasMember("instrument")
+                        ? findInstrument(call).thenApply(instrument -> new ReportFilter(account, firm, instrument))
+                        : CompletableFuture.completedFuture(new ReportFilter(account, firm, null));
+                yield () -> filter.thenCompose(session.getReports()::listOpenRequests)
                         .thenApplyAsync(list -> Results.createObject()
                                 .<ObjectNode>set(
                                         "requests", Results.describeAll(list.requests(), Results::describeOpenRequest))
@@ -177,17 +171,19 @@ public final class JsonSession {
                 () -> session.listQuoteProtections()
                         .thenApplyAsync(list -> Results.describeAll(list, Results::describeProtection));
             case "get_book" -> {
-                Instrument instrument = requests.findInstrument(call);
+                CompletableFuture<Instrument> lookup = findInstrument(call);
                 int depth = getDepth(call);
-                yield () -> session.getBook(instrument, depth).thenApply(Results::describeBook);
+                yield () -> lookup.thenCompose(instrument -> session.getBook(instrument, depth))
+                        .thenApply(Results::describeBook);
             }
             case "watch_book" -> {
-                Instrument instrument = requests.findInstrument(call);
+                CompletableFuture<Instrument> lookup = findInstrument(call);
                 int depth = getDepth(call);
                 Duration interval = Duration.ofMillis(call.getInt("interval_ms", DEFAULT_BOOK_INTERVAL_MILLIS));
-                requireRoomForStream();
-                yield () -> CompletableFuture.completedFuture(
-                        addStream(new BookStream(session, instrument, depth, interval)));
+                yield () -> lookup.thenApply(instrument -> {
+                    requireRoomForStream();
+                    return addStream(new BookStream(session, instrument, depth, interval));
+                });
             }
             case "stream_fills" -> {
                 ResumeToken start = parseStart(call.getText("start", "now"));
@@ -217,6 +213,7 @@ public final class JsonSession {
         boolean isDropCopy = AccountRoles.readsAllAccounts(session.getLogon().role());
         return sessionFactory
                 .openSession(
+                        session.getLogon().getSite(),
                         options -> (isDropCopy ? options.withDropCopy() : options)
                                 .withResumeToken(start)
                                 .withReportWindow(FillStream.REPORT_WINDOW_BYTES),
@@ -225,6 +222,20 @@ public final class JsonSession {
                     stream.setSession(streamSession);
                     return addStream(stream);
                 });
+    }
+
+    /** A session at another site lasts as long as the client. */
+    private CompletableFuture<SymbolLookups.Directory> openDirectory(int site) {
+        CompletableFuture<Session> siteSession = site == session.getLogon().getSite()
+                ? CompletableFuture.completedFuture(session)
+                : CompletableFuture.completedFuture(site)
+                        .thenCompose(
+                                _ -> sessionFactory.openSession(site, UnaryOperator.identity(), SessionListener.NONE));
+        return siteSession.thenApply(open -> open::findInstrument);
+    }
+
+    private CompletableFuture<Instrument> findInstrument(Call call) {
+        return session.findInstrument(call.getText("instrument"));
     }
 
     private static ResumeToken parseStart(String text) {

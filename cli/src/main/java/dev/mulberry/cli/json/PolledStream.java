@@ -26,7 +26,7 @@ abstract class PolledStream {
 
     abstract boolean hasItem();
 
-    abstract CompletableFuture<JsonNode> takeItem();
+    abstract JsonNode takeItem();
 
     /** Thread-safe. */
     abstract void releaseSource();
@@ -74,10 +74,7 @@ abstract class PolledStream {
 
     private void answerRead() {
         if (pendingRead != null && hasItem()) {
-            CompletableFuture<JsonNode> result = endRead();
-            var _ = takeItem().whenComplete((item, thrown) -> {
-                var _ = thrown == null ? result.complete(item) : result.completeExceptionally(thrown);
-            });
+            endRead().complete(takeItem());
         } else if (pendingRead != null && failure != null) {
             endRead().completeExceptionally(failure);
         }

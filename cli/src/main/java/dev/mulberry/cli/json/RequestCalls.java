@@ -11,6 +11,7 @@ import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Outcome;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Request;
+import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.ClientReference;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Protocol;
@@ -18,11 +19,13 @@ import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 
 /** Runs the calls that send a trading request. */
 final class RequestCalls {
@@ -35,16 +38,22 @@ final class RequestCalls {
         CONFIRMATION
     }
 
-    private final Session session;
-
-    RequestCalls(Session session) {
-        this.session = session;
+    /** The future of each stage of one request. */
+    private interface Progress {
+        CompletableFuture<Outcome> getFuture(Stage stage);
     }
 
-    /**
-     * Returns the members {@code request_id}, and {@code result} or {@code error}. It blocks only to look up a new
-     * symbol.
-     */
+    private final Session session;
+    private final RequestQueue queue;
+    private final Resends resends;
+
+    RequestCalls(Session session, RequestQueue queue) {
+        this.session = session;
+        this.queue = queue;
+        resends = new Resends(session);
+    }
+
+    /** Returns the members {@code request_id}, and {@code result} or {@code error}. */
     CompletableFuture<ObjectNode> sendRequest(String method, Call call) {
         if (!call.getFlag("resend")) {
             return sendCopy(method, call, /* isResend= */ false);
@@ -53,49 +62,77 @@ final class RequestCalls {
             throw new IllegalArgumentException("resend needs the request_id of the earlier copy");
         }
         long requestId = call.getLong("request_id");
-        try {
-            return sendCopy(method, call, /* isResend= */ true);
-        } catch (IllegalArgumentException | CompletionException e) {
-            // This copy was not sent, but an earlier one may have run.
-            return CompletableFuture.completedFuture(
-                    Results.createObject().put("request_id", requestId).set("error", Results.describeError(e)));
-        }
+        // This copy was not sent, but an earlier one may have run.
+        return CompletableFuture.completedFuture(call)
+                .thenCompose(_ -> sendCopy(method, call, /* isResend= */ true))
+                .exceptionally(failure -> createAnswer(requestId).set("error", Results.describeError(failure)));
     }
 
+    /** The future fails only if the copy has not been sent, and never will be. */
     private CompletableFuture<ObjectNode> sendCopy(String method, Call call, boolean isResend) {
         Stage stage = call.getChoice("wait", List.of(Stage.values()), Stage.OUTCOME);
         int timeoutMillis = call.getInt("timeout_ms", DEFAULT_TIMEOUT_MILLIS);
-        Request request = createRequest(method, call);
-        RequestHandle handle = isResend ? session.resend(request) : session.submit(request);
-        return selectFuture(handle, stage)
-                .copy()
-                .orTimeout(timeoutMillis, TimeUnit.MILLISECONDS)
+        long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+        String firstSite = isResend ? getFirstSite(call) : "";
+        long requestId = getRequestId(call);
+        CompletableFuture<Request> release = enqueueRequest(method, call, requestId, timeoutMillis);
+        CompletableFuture<Progress> start = release.thenCompose(request -> isResend
+                ? resendRequest(request, firstSite)
+                : CompletableFuture.completedFuture(submitRequest(request)));
+        CompletableFuture<Outcome> stageEnd = start.thenCompose(progress -> awaitStage(progress, stage));
+        // The queue decides whether a posting, amend or order is sent in time. A cancel outlasts its call's timeout.
+        CompletableFuture<?> timeoutStart =
+                method.endsWith("cancel") ? CompletableFuture.completedFuture(null) : release;
+        return timeoutStart.thenCompose(_ -> stageEnd.orTimeout(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
                 .handle((_, failure) -> {
-                    ObjectNode answer = Results.createObject().put("request_id", request.requestId());
-                    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-                    // A cluster of one site confirms nothing, which changes no outcome.
-                    boolean isUnconfirmable = cause instanceof MulberryException refusal
-                            && refusal.getReason() == Reason.UNAVAILABLE
-                            && hasResult(handle.getOutcome());
-                    if (cause != null && !(cause instanceof TimeoutException) && !isUnconfirmable) {
-                        return answer.set("error", Results.describeError(cause));
+                    if (release.isCompletedExceptionally()) {
+                        throw new CompletionException(release.exceptionNow());
+                    }
+                    ObjectNode answer = createAnswer(requestId);
+                    if (failure != null && !(failure instanceof TimeoutException)) {
+                        return answer.set("error", Results.describeError(failure));
                     }
                     return List.of(Stage.values()).reversed().stream()
-                            .filter(reached -> hasResult(selectFuture(handle, reached)))
+                            .filter(reached ->
+                                    hasResult(start) && hasResult(start.join().getFuture(reached)))
                             .findFirst()
                             .<ObjectNode>map(reached -> answer.set(
                                     "result",
                                     describeOutcome(
-                                            selectFuture(handle, reached).join(), reached)))
+                                            start.join().getFuture(reached).join(), reached)))
                             .orElseGet(() -> answer.set("error", describeTimeout(timeoutMillis)));
-                });
+                }));
+    }
+
+    private Progress submitRequest(Request request) {
+        resends.recordSentRequest(request);
+        return getProgress(session.submit(request));
+    }
+
+    private CompletableFuture<Progress> resendRequest(Request request, String firstSite) {
+        return resends.maySendCopy(request, firstSite).thenApply(maySend -> {
+            if (maySend) {
+                return getProgress(session.resend(request));
+            }
+            // The cancel is final once every site has it, and so has the fills that precede it.
+            CompletableFuture<Outcome> outcome = resends.resolveRequest(request);
+            return _ -> outcome;
+        });
+    }
+
+    /** In a cluster of one site, the confirmation fails at the first fill, which changes no outcome. */
+    private CompletableFuture<Outcome> awaitStage(Progress progress, Stage stage) {
+        return stage == Stage.CONFIRMATION && session.getLogon().siteCount() == 1
+                ? progress.getFuture(stage).exceptionallyCompose(_ -> progress.getFuture(Stage.OUTCOME))
+                : progress.getFuture(stage);
     }
 
     /** Settles a request whose outcome is unknown. */
     CompletableFuture<ObjectNode> resolveRequest(Call call) {
         int timeoutMillis = call.getInt("timeout_ms", DEFAULT_TIMEOUT_MILLIS);
-        Cancel cancel = (Cancel) createRequest("cancel", call);
-        return session.cancelAndResolve(cancel)
+        String symbol = call.getText("instrument");
+        return enqueueRequest("cancel", call, getRequestId(call), timeoutMillis)
+                .thenCompose(cancel -> session.cancelAndResolve((Cancel) cancel))
                 .thenApply(resolution -> Results.createObject()
                         .<ObjectNode>set(
                                 "result",
@@ -105,62 +142,95 @@ final class RequestCalls {
                                                 "reports",
                                                 Results.describeAll(
                                                         resolution.reports(),
-                                                        report -> Results.describeReport(
-                                                                report,
-                                                                cancel.instrument()
-                                                                        .symbol())))))
+                                                        report -> Results.describeReport(report, symbol)))))
                 .completeOnTimeout(
                         Results.createObject().set("error", describeTimeout(timeoutMillis)),
                         timeoutMillis,
                         TimeUnit.MILLISECONDS);
     }
 
-    private Request createRequest(String method, Call call) {
-        long requestId = call.hasMember("request_id") ? call.getLong("request_id") : session.nextRequestId();
-        Request request = switch (method) {
-            case "order" ->
-                new Order(
-                                requestId,
-                                findInstrument(call),
-                                getSide(call),
-                                call.getPrice("price"),
-                                call.getLong("quantity"),
-                                call.getLong("min_quantity", 0),
-                                call.getChoice(
-                                        "time_in_force",
-                                        List.of(TimeInForce.IOC, TimeInForce.FOK, TimeInForce.DAY),
-                                        TimeInForce.IOC),
-                                call.getInt("quota_wait_ms", Protocol.DEFAULT_QUOTA_WAIT_MILLIS),
-                                call.getInt("price_protection_bps", Protocol.DEFAULT_PRICE_PROTECTION_BPS))
-                        .withClientReference(getClientReference(call));
-            case "post" ->
-                new Post(
-                                requestId,
-                                findInstrument(call),
-                                getSide(call),
-                                call.getPrice("price"),
-                                call.getLong("quantity"),
-                                call.getLong("min_quantity", 0),
-                                call.getInt("suspend_after_ms", 0))
-                        .withClientReference(getClientReference(call));
-            case "amend" ->
-                new Amend(
-                        requestId,
-                        findInstrument(call),
-                        call.getLong("target_request_id"),
-                        call.hasMember("price") ? requirePositive("price", call.getPrice("price")) : Protocol.UNCHANGED,
-                        call.hasMember("quantity")
-                                ? requirePositive("quantity", call.getLong("quantity"))
-                                : Protocol.UNCHANGED);
-            case "cancel" -> new Cancel(requestId, findInstrument(call), call.getLong("target_request_id"));
-            default -> new MassCancel(requestId, call.hasMember("instrument") ? findInstrument(call) : null);
-        };
+    /** Returns a future that completes when the request must be sent. */
+    private CompletableFuture<Request> enqueueRequest(String method, Call call, long requestId, int timeoutMillis) {
+        Function<Instrument, Request> factory = parseRequest(method, call, requestId);
+        boolean coversAllInstruments = !call.hasMember("instrument") && method.equals("mass_cancel");
         call.requireNoOtherMembers();
-        return request;
+        if (coversAllInstruments) {
+            queue.flushRequests();
+            return CompletableFuture.completedFuture(new MassCancel(requestId, null));
+        }
+        String symbol = call.getText("instrument");
+        return (method.endsWith("cancel") ? queue.addCancel(symbol) : queue.addRequest(symbol, timeoutMillis))
+                .thenApply(factory);
     }
 
-    Instrument findInstrument(Call call) {
-        return session.findInstrument(call.getText("instrument")).join();
+    private static Function<Instrument, Request> parseRequest(String method, Call call, long requestId) {
+        return switch (method) {
+            case "order" -> parseOrder(call, requestId);
+            case "post" -> parsePost(call, requestId);
+            case "amend" -> parseAmend(call, requestId);
+            case "cancel" -> {
+                long targetRequestId = call.getLong("target_request_id");
+                yield instrument -> new Cancel(requestId, instrument, targetRequestId);
+            }
+            default -> instrument -> new MassCancel(requestId, instrument);
+        };
+    }
+
+    private static Function<Instrument, Request> parseOrder(Call call, long requestId) {
+        Side side = getSide(call);
+        long price = call.getPrice("price");
+        long quantity = call.getLong("quantity");
+        long minQuantity = call.getLong("min_quantity", 0);
+        TimeInForce timeInForce = call.getChoice(
+                "time_in_force", List.of(TimeInForce.IOC, TimeInForce.FOK, TimeInForce.DAY), TimeInForce.IOC);
+        int quotaWaitMillis = call.getInt("quota_wait_ms", Protocol.DEFAULT_QUOTA_WAIT_MILLIS);
+        int protectionBps = call.getInt("price_protection_bps", Protocol.DEFAULT_PRICE_PROTECTION_BPS);
+        ClientReference reference = getClientReference(call);
+        return instrument -> new Order(
+                        requestId,
+                        instrument,
+                        side,
+                        price,
+                        quantity,
+                        minQuantity,
+                        timeInForce,
+                        quotaWaitMillis,
+                        protectionBps)
+                .withClientReference(reference);
+    }
+
+    private static Function<Instrument, Request> parsePost(Call call, long requestId) {
+        Side side = getSide(call);
+        long price = call.getPrice("price");
+        long quantity = call.getLong("quantity");
+        long minQuantity = call.getLong("min_quantity", 0);
+        int suspendAfterMillis = call.getInt("suspend_after_ms", 0);
+        ClientReference reference = getClientReference(call);
+        return instrument -> new Post(requestId, instrument, side, price, quantity, minQuantity, suspendAfterMillis)
+                .withClientReference(reference);
+    }
+
+    private static Function<Instrument, Request> parseAmend(Call call, long requestId) {
+        long targetRequestId = call.getLong("target_request_id");
+        long price = call.hasMember("price") ? requirePositive("price", call.getPrice("price")) : Protocol.UNCHANGED;
+        long quantity =
+                call.hasMember("quantity") ? requirePositive("quantity", call.getLong("quantity")) : Protocol.UNCHANGED;
+        return instrument -> new Amend(requestId, instrument, targetRequestId, price, quantity);
+    }
+
+    private long getRequestId(Call call) {
+        return call.hasMember("request_id") ? call.getLong("request_id") : session.nextRequestId();
+    }
+
+    private static String getFirstSite(Call call) {
+        return call.hasMember("first_site")
+                ? Protocol.formatSite(
+                        NodeId.parseSiteName(call.getText("first_site").toLowerCase(Locale.ROOT)))
+                : "";
+    }
+
+    private static ObjectNode createAnswer(long requestId) {
+        return Results.createObject().put("request_id", requestId);
     }
 
     private static ClientReference getClientReference(Call call) {
@@ -181,8 +251,8 @@ final class RequestCalls {
         return value;
     }
 
-    private static CompletableFuture<Outcome> selectFuture(RequestHandle handle, Stage stage) {
-        return switch (stage) {
+    private static Progress getProgress(RequestHandle handle) {
+        return stage -> switch (stage) {
             case ANSWER -> handle.getFirstAnswer();
             case OUTCOME -> handle.getOutcome();
             case CONFIRMATION -> handle.getConfirmation();

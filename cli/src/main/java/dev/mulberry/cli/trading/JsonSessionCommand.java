@@ -1,14 +1,17 @@
 package dev.mulberry.cli.trading;
 
 import dev.mulberry.cli.base.ConnectionOptions;
+import dev.mulberry.cli.base.SiteSelection;
 import dev.mulberry.cli.json.JsonSession;
 import dev.mulberry.client.MulberryClient;
 import dev.mulberry.client.Session;
 import dev.mulberry.client.session.SessionOptions;
 import dev.mulberry.server.config.ClusterConfiguration;
+import dev.mulberry.server.os.ExclusiveOutput;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.PrintWriter;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -17,9 +20,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 /** Serves the client library to another process, such as the Python package. */
 @Command(
@@ -27,9 +28,6 @@ import picocli.CommandLine.Spec;
         description =
                 "Keep a session open, and answer calls in JSON Lines on standard input. See docs/integrating/json-session.md.")
 public final class JsonSessionCommand implements Callable<Integer> {
-    @Spec
-    private CommandSpec spec = CommandSpec.create();
-
     @Mixin
     private ConnectionOptions connection = new ConnectionOptions();
 
@@ -56,11 +54,11 @@ public final class JsonSessionCommand implements Callable<Integer> {
                     .join();
             new JsonSession(
                             session,
-                            (optionsChange, listener) ->
-                                    client.connect(addresses, optionsChange.apply(options), listener))
+                            (site, optionsChange, listener) -> client.connect(
+                                    SiteSelection.getAddresses(cluster, site), optionsChange.apply(options), listener))
                     .serveCalls(
                             new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)),
-                            spec.commandLine().getOut());
+                            new PrintWriter(ExclusiveOutput.open(), /* autoFlush= */ false, StandardCharsets.UTF_8));
         }
         return ExitCode.OK;
     }

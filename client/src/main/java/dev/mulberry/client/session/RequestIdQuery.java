@@ -8,14 +8,14 @@ import dev.mulberry.protocol.RequestIdQueryEncoder;
 import dev.mulberry.protocol.RequestIdStatusDecoder;
 
 /** Asks a shard's leader whether it has logged a request. */
-final class RequestIdQuery extends Query<RequestIdQuery.Status> {
-    /** @param highestRequestId no request of the account above it has run in the shard */
-    record Status(boolean mayHaveRun, long highestRequestId) {}
+public final class RequestIdQuery extends Query<RequestIdQuery.Status> {
+    /** No request of the account above {@code highestRequestId} has run in the shard. */
+    public record Status(boolean mayHaveRun, long highestRequestId) {}
 
     private final int instrumentId;
     private final long requestId;
 
-    RequestIdQuery(int instrumentId, long requestId) {
+    public RequestIdQuery(int instrumentId, long requestId) {
         this.instrumentId = instrumentId;
         this.requestId = requestId;
     }

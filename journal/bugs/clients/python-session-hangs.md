@@ -1,0 +1,20 @@
+# A NaN, a JVM log line or a signal handler hung a Python session
+
+**Found by** an independent tester (a model).
+
+**Symptom.** No later call returned, whatever its timeout, while orders still traded and cancel-on-disconnect did not start.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| A quantity of NaN | The answer to a malformed line had no id, and the `KeyError` ended the reader thread | The command reads the id of a malformed line if it comes first. Any failure of the reader fails all calls and ends the child |
+| `-Xlog:gc*` | The JVM wrote into the middle of an answer | `ExclusiveOutput` keeps a private copy of standard output, and points descriptor 1 at standard error |
+| `cancel_all()` in a signal handler | The interrupted thread held the lock of the pipe or of the table of calls | Neither the reader nor the writer thread takes a lock that the application can hold |
+| A stopped child | Only the child applied timeouts | The reader fails a call 5 s after its timeout if the child is silent |
+
+Reentrant locks alone were not enough. The handler can interrupt `Future.result` while it holds the future's lock, and the reader then blocks on that future before it reaches the handler's answer.
+So `Call` publishes its answer without a lock, and a separate thread runs the callbacks, which may now call the session. A writer thread for every line was rejected, because it can wait 5 ms for the
+interpreter's lock while the application computes; it takes only long lines, reads of streams and what a full pipe refuses. A separate descriptor for the answers was rejected, because a launcher such as `docker exec` passes only the standard ones.
+
+**Cost.** Two more threads per session.
+
+**Tests.** `BrokenProcessTest`, `test_a_signal_handler_can_cancel_at_any_point_of_a_call`, `test_the_child_ignores_sigterm_and_keeps_jvm_output_out_of_its_answers` and `test_bad_input_is_rejected_with_its_cause`.
