@@ -203,6 +203,11 @@
     <field name="controlVersion" id="1" type="int64"/>
   </sbe:message>
 
+  <!-- Precedes the commands of a control version. The shard matches nothing until that version's ControlVersionCommand. -->
+  <sbe:message name="BeginControlVersionCommand" id="35" sinceVersion="7">
+    <field name="controlVersion" id="1" type="int64"/>
+  </sbe:message>
+
   <!-- Stores an account's cancel-on-disconnect timeout for the leader, which runs the timer; 0 clears it. -->
   <sbe:message name="DisconnectTimeoutCommand" id="12">
     <field name="accountId" id="1" type="int32"/>

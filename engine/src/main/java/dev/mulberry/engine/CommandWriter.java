@@ -4,6 +4,7 @@ import dev.mulberry.engine.cancel.MassCancels;
 import dev.mulberry.engine.command.AccountFirmsCommandEncoder;
 import dev.mulberry.engine.command.AdvanceFrontierCommandEncoder;
 import dev.mulberry.engine.command.AmendCommandEncoder;
+import dev.mulberry.engine.command.BeginControlVersionCommandEncoder;
 import dev.mulberry.engine.command.BustCommandEncoder;
 import dev.mulberry.engine.command.CancelCommandEncoder;
 import dev.mulberry.engine.command.CloseCommandEncoder;
@@ -352,6 +353,13 @@ public final class CommandWriter {
                 .disabledFeatures(disabledFeatures)
                 .parkPercent(parkPercent)
                 .parkIdleMillis(parkIdleMillis)
+                .limit();
+    }
+
+    public int writeBeginControlVersion(long controlVersion) {
+        return new BeginControlVersionCommandEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .controlVersion(controlVersion)
                 .limit();
     }
 

@@ -5,6 +5,7 @@ import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 import dev.mulberry.engine.cancel.OperatorWithdrawals;
 import dev.mulberry.engine.command.AccountFirmsCommandDecoder;
 import dev.mulberry.engine.command.AdvanceFrontierCommandDecoder;
+import dev.mulberry.engine.command.BeginControlVersionCommandDecoder;
 import dev.mulberry.engine.command.BustCommandDecoder;
 import dev.mulberry.engine.command.CloseCommandDecoder;
 import dev.mulberry.engine.command.ControlVersionCommandDecoder;
@@ -126,6 +127,10 @@ final class ControlCommands {
                         .applyCommand(new OperatorCancelCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
             case PolicyCommandDecoder.TEMPLATE_ID ->
                 applyPolicy(new PolicyCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case BeginControlVersionCommandDecoder.TEMPLATE_ID ->
+                controls.beginVersion(new BeginControlVersionCommandDecoder()
+                        .wrapAndApplyHeader(buffer, offset, header)
+                        .controlVersion());
             case ControlVersionCommandDecoder.TEMPLATE_ID ->
                 controls.raiseVersion(new ControlVersionCommandDecoder()
                         .wrapAndApplyHeader(buffer, offset, header)

@@ -40,6 +40,11 @@ public final class ControlView {
         return state.controls().getVersion();
     }
 
+    /** Returns the control version of which only some commands are applied, or 0. */
+    public long getIncompleteVersion() {
+        return state.controls().getIncompleteVersion();
+    }
+
     /** Returns whether the instrument or the venue is halted. {@code instrumentId} -1 asks about the venue alone. */
     public boolean isHalted(int instrumentId) {
         return state.controls().isHalted(instrumentId);

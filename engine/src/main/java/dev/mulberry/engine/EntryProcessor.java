@@ -134,7 +134,7 @@ final class EntryProcessor {
         }
         finishImports();
         idleUntilNanos = computeDueNanos();
-        if (idleUntilNanos <= nowNanos) {
+        if (idleUntilNanos <= nowNanos && hasCompleteControls()) {
             runBackgroundWork();
             idleUntilNanos = computeDueNanos();
         }
@@ -369,7 +369,11 @@ final class EntryProcessor {
     }
 
     private boolean canRunSteps() {
-        return !intake.hasDeferredCancel() && log.canAppend();
+        return !intake.hasDeferredCancel() && log.canAppend() && hasCompleteControls();
+    }
+
+    private boolean hasCompleteControls() {
+        return state.controls().getIncompleteVersion() == 0;
     }
 
     private int getMinBodyLength(int templateId) {

@@ -14,6 +14,7 @@ import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.simulator.check.Checkers;
 import dev.mulberry.simulator.check.CommittedLogs;
+import dev.mulberry.simulator.check.ControlVersionChecker;
 import dev.mulberry.simulator.check.ConvergenceChecker;
 import dev.mulberry.simulator.check.CounterpartyChecker;
 import dev.mulberry.simulator.check.HaltChecker;
@@ -91,6 +92,7 @@ public final class Simulation {
                 shard -> List.of(
                         checkers.createReplicaObserver(shard),
                         haltChecker.createReplicaObserver(shard),
+                        new ControlVersionChecker(shard),
                         getOperatorCommands().createReplicaObserver(shard)));
         checkers.setNodes(cluster::getNodes);
         cluster.setHostListener(new VerifiedMajorityChecker(cluster));

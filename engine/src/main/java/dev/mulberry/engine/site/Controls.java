@@ -8,6 +8,8 @@ import dev.mulberry.engine.state.StateStore;
 
 /** This shard's copy of the site's operator controls, and the accounts' cancel-on-disconnect timeouts. */
 public final class Controls {
+    public static final int ATOMIC_VERSION_RULES_VERSION = 7;
+
     private static final int RESUME_REVIEW_RULES_VERSION = 5;
 
     private static final int POLICY = 0;
@@ -16,6 +18,7 @@ public final class Controls {
     private static final int PARK_IDLE_MILLIS = 3;
 
     private long version;
+    private long begunVersion;
     private int venueHalted;
     private final IntMap haltedInstruments;
     private final UnloggedHalts unloggedHalts;
@@ -38,6 +41,7 @@ public final class Controls {
 
     public Controls(StateStore store) {
         store.addScalar("controls.version", () -> version, value -> version = value);
+        store.addScalar("controls.begunVersion", () -> begunVersion, value -> begunVersion = value);
         store.addScalar("controls.venueHalted", () -> venueHalted, value -> venueHalted = (int) value);
         haltedInstruments = new IntMap(store, "controls.haltedInstruments");
         unloggedHalts = new UnloggedHalts(store);
@@ -72,6 +76,20 @@ public final class Controls {
 
     public void raiseVersion(long newVersion) {
         version = Math.max(version, newVersion);
+    }
+
+    public void beginVersion(long newVersion) {
+        if (rulesVersion >= ATOMIC_VERSION_RULES_VERSION) {
+            begunVersion = Math.max(begunVersion, newVersion);
+        }
+    }
+
+    /**
+     * Returns the version of which only some commands are applied, or 0. The controls are then a mixture of two
+     * versions, which may allow what neither does.
+     */
+    public long getIncompleteVersion() {
+        return begunVersion > version ? begunVersion : 0;
     }
 
     public boolean isHalted(int instrumentId) {

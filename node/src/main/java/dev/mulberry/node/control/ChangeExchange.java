@@ -1,7 +1,6 @@
 package dev.mulberry.node.control;
 
 import dev.mulberry.node.control.ChangeLog.Prefix;
-import dev.mulberry.node.control.codec.AddRestrictionDecoder;
 import dev.mulberry.node.control.codec.ChangeBatchDecoder;
 import dev.mulberry.node.control.codec.ChangeBatchEncoder;
 import dev.mulberry.node.control.codec.ChangeLogHeadDecoder;
@@ -72,7 +71,7 @@ final class ChangeExchange {
         long behindSinceNanos;
 
         /**
-         * Until then, the rest of the source's log is awaited, because it may end a restriction that was just imported.
+         * Until then, the rest of the source's log is awaited, because it may reverse a change that was just imported.
          */
         long importDeadlineNanos;
 
@@ -316,7 +315,7 @@ final class ChangeExchange {
                 return;
             } else if (!group.proposeChange(change)) {
                 return;
-            } else if (isNewRestriction(change) && nowNanos >= source.importDeadlineNanos) {
+            } else if (!group.getLog().containsChange(change.getId()) && nowNanos >= source.importDeadlineNanos) {
                 source.importDeadlineNanos = nowNanos + MAX_ANNOUNCE_DELAY_NANOS;
             }
             source.cursor = source.cursor.withChange(change);
@@ -325,11 +324,6 @@ final class ChangeExchange {
             source.nextFetchNanos = nowNanos;
             fetchIfBehind(site, nowNanos);
         }
-    }
-
-    private boolean isNewRestriction(Change change) {
-        return change.getMessage().getTemplateId() == AddRestrictionDecoder.TEMPLATE_ID
-                && !group.getLog().containsChange(change.getId());
     }
 
     /** Returns whether {@code change} retires a site other than {@code sourceSite}, and this site lacks it. */

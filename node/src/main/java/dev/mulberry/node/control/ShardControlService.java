@@ -3,6 +3,7 @@ package dev.mulberry.node.control;
 import dev.mulberry.engine.CommandWriter;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.settings.PolicySettings;
+import dev.mulberry.engine.site.Controls;
 import dev.mulberry.node.reference.OperatorWatermark;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.Loop;
@@ -22,6 +23,9 @@ import java.util.stream.IntStream;
  * disabled accounts and policy. Each command carries the data's version, so a leader whose node is behind cannot undo a
  * newer one. The venue is also halted while the node's {@link ControlLease} is expired, or its {@link CloseDeadline}
  * has passed.
+ *
+ * <p>The commands of a version are consecutive, and may span entries. The engine runs no waiting order between them. If
+ * their leader is lost, the next one logs nothing until it has completed that version or a later one.
  */
 final class ShardControlService implements ShardService {
     /** Covers a dropped notice from the control loop. */
@@ -109,9 +113,16 @@ final class ShardControlService implements ShardService {
         TradingPhase phase = mustStop ? TradingPhase.CLOSED : data.getPhase();
         long appliedVersion = shard.getEngine().getControls().getControlVersion();
         appliedVersionConsumer.accept(appliedVersion);
+        if (data.getVersion() < shard.getEngine().getControls().getIncompleteVersion()) {
+            setAwaitingControlState(true);
+            return Loop.computeNextTick(nowNanos, CHECK_INTERVAL_NANOS);
+        }
         // The difference is taken against applied state, so the previous one must have been applied.
         if (data.getVersion() > appliedVersion && appliedVersion >= proposedVersion) {
             proposedVersion = data.getVersion();
+            if (shard.getNodeContext().getSiteState().getSiteRulesVersion() >= Controls.ATOMIC_VERSION_RULES_VERSION) {
+                proposeCommand(commands.writeBeginControlVersion(proposedVersion));
+            }
             proposeClose(data, shard.getEngine());
             proposeInstruments(data, shard.getEngine());
             counterparties.proposeDifference(data);
