@@ -320,6 +320,14 @@
     <field name="priceType" id="4" type="uint8" description="The value of the protocol's PriceType"/>
   </sbe:message>
 
+  <!-- Sets the band against which a home checks an increase that keeps the price. A referencePrice of 0 removes it. -->
+  <sbe:message name="PriceBandCommand" id="75" sinceVersion="7">
+    <field name="controlVersion" id="1" type="int64"/>
+    <field name="instrumentId" id="2" type="int32"/>
+    <field name="referencePrice" id="3" type="int64"/>
+    <field name="maxDeviation" id="4" type="int64"/>
+  </sbe:message>
+
   <!-- Sets a firm's daily value limit. See DailyLimit.java. -->
   <sbe:message name="DailyLimitCommand" id="71" sinceVersion="6">
     <field name="controlVersion" id="1" type="int64"/>

@@ -1,5 +1,6 @@
 package dev.mulberry.engine;
 
+import dev.mulberry.engine.site.PriceBand;
 import dev.mulberry.engine.allowance.Allowances;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.settings.PolicySettings;
@@ -72,6 +73,10 @@ public final class ControlView {
         InstrumentControls instruments = state.controls().getInstruments();
         return instruments.getMaxOrderValue(instrumentId) == maxOrderValue
                 && instruments.getPriceType(instrumentId) == priceType;
+    }
+
+    public PriceBand getPriceBand(int instrumentId) {
+        return state.controls().getInstruments().getPriceBand(instrumentId);
     }
 
     /** Returns the firms' allowances, for reading only. */

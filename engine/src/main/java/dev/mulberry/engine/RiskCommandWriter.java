@@ -1,5 +1,7 @@
 package dev.mulberry.engine;
 
+import dev.mulberry.engine.site.PriceBand;
+import dev.mulberry.engine.command.PriceBandCommandEncoder;
 import dev.mulberry.engine.allowance.DailyLimit;
 import dev.mulberry.engine.command.DailyLimitCommandEncoder;
 import dev.mulberry.engine.command.MessageHeaderEncoder;
@@ -29,6 +31,16 @@ public final class RiskCommandWriter {
                 .instrumentId(instrumentId)
                 .maxOrderValue(maxOrderValue)
                 .priceType(priceType.value())
+                .limit();
+    }
+
+    public int writePriceBand(long controlVersion, int instrumentId, PriceBand band) {
+        return new PriceBandCommandEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .controlVersion(controlVersion)
+                .instrumentId(instrumentId)
+                .referencePrice(band.referencePrice())
+                .maxDeviation(band.maxDeviation())
                 .limit();
     }
 

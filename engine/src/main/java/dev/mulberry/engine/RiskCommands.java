@@ -1,5 +1,7 @@
 package dev.mulberry.engine;
 
+import dev.mulberry.engine.site.PriceBand;
+import dev.mulberry.engine.command.PriceBandCommandDecoder;
 import dev.mulberry.engine.allowance.exchange.AllowanceExchange;
 import dev.mulberry.engine.command.AllowanceCommandDecoder;
 import dev.mulberry.engine.command.AllowanceRefreshCommandDecoder;
@@ -38,6 +40,8 @@ final class RiskCommands {
                         .firmId());
             case ValueRulesCommandDecoder.TEMPLATE_ID ->
                 applyValueRules(new ValueRulesCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
+            case PriceBandCommandDecoder.TEMPLATE_ID ->
+                applyPriceBand(new PriceBandCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
             case DailyLimitCommandDecoder.TEMPLATE_ID -> {
                 DailyLimitCommandDecoder limit =
                         new DailyLimitCommandDecoder().wrapAndApplyHeader(buffer, offset, header);
@@ -63,6 +67,16 @@ final class RiskCommands {
             state.controls()
                     .getInstruments()
                     .setValueRules(command.instrumentId(), command.maxOrderValue(), PriceType.get(command.priceType()));
+        }
+    }
+
+    private void applyPriceBand(PriceBandCommandDecoder command) {
+        if (state.controls().getRulesVersion() >= PriceBand.FIRST_RULES_VERSION
+                && isCurrent(command.controlVersion())
+                && Request.isValidId(command.instrumentId())) {
+            state.controls()
+                    .getInstruments()
+                    .setPriceBand(command.instrumentId(), new PriceBand(command.referencePrice(), command.maxDeviation()));
         }
     }
 

@@ -194,10 +194,30 @@ final class Amends {
         if (isStale(amend, postings.getLastAmendId(posting))) {
             return Reason.STALE_AMEND;
         }
+        if (increasesOutsideBand(amend, posting)) {
+            return Reason.PRICE_OUT_OF_BAND;
+        }
         if (exceedsMaxValue(amend, posting)) {
             return Reason.ORDER_VALUE_LIMIT;
         }
         return rules.canAmendTotal(posting, amend.quantity) ? Reason.NONE : Reason.QUANTITY_LIMIT;
+    }
+
+    /** A gateway cannot check an amend that keeps the price. A reduction is always allowed. */
+    private boolean increasesOutsideBand(Request amend, int posting) {
+        return amend.price == Protocol.UNCHANGED
+                && amend.quantity > escrow.getPostedQuantity(posting)
+                && postings.getHome(posting) == localSite
+                && state.controls().getInstruments().getPriceBand(amend.instrumentId).excludesPrice(findNewPrice(amend, posting));
+    }
+
+    /** Returns the price that {@code amend} would leave, which may be that of the reduction that it supersedes. */
+    private long findNewPrice(Request amend, int posting) {
+        long price = amend.price;
+        if (price == Protocol.UNCHANGED && postings.hasAnyFlag(posting, Postings.FLAG_FROZEN)) {
+            price = pending.getPrice(findReduction(amend, posting));
+        }
+        return price == Protocol.UNCHANGED ? postings.getPrice(posting) : price;
     }
 
     /**
@@ -210,11 +230,7 @@ final class Amends {
             return false;
         }
         long postedQuantity = escrow.getPostedQuantity(posting);
-        long price = amend.price;
-        if (price == Protocol.UNCHANGED && postings.hasAnyFlag(posting, Postings.FLAG_FROZEN)) {
-            price = pending.getPrice(findReduction(amend, posting));
-        }
-        price = price == Protocol.UNCHANGED ? postings.getPrice(posting) : price;
+        long price = findNewPrice(amend, posting);
         long quantity = amend.quantity == Protocol.UNCHANGED ? postedQuantity : amend.quantity;
         long value = instruments.computeValue(amend.instrumentId, price, quantity);
         if (value <= instruments.computeValue(amend.instrumentId, postings.getPrice(posting), postedQuantity)) {

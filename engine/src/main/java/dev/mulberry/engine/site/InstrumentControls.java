@@ -20,10 +20,15 @@ public final class InstrumentControls {
     private static final RowLayout VALUE_LAYOUT = KeyedRows.createLayout();
     private static final int MAX_ORDER_VALUE = VALUE_LAYOUT.addLong();
 
+    private static final RowLayout BAND_LAYOUT = KeyedRows.createLayout();
+    private static final int REFERENCE_PRICE = BAND_LAYOUT.addLong();
+    private static final int MAX_DEVIATION = BAND_LAYOUT.addLong();
+
     private final IntMap lotSizes;
     private final IntMap minFillQuantities;
     private final IntMap delistedInstruments;
     private final KeyedRows maxOrderValues;
+    private final KeyedRows priceBands;
 
     /** One bit for each instrument id, which keeps it in the cache for the orders of limited firms. */
     private final Table percentPrices;
@@ -33,6 +38,7 @@ public final class InstrumentControls {
         minFillQuantities = new IntMap(store, "instrumentControls.minFillQuantities");
         delistedInstruments = new IntMap(store, "instrumentControls.delistedInstruments");
         maxOrderValues = new KeyedRows(store, "instrumentControls.maxOrderValues", VALUE_LAYOUT);
+        priceBands = new KeyedRows(store, "instrumentControls.priceBands", BAND_LAYOUT);
         percentPrices = store.createTable("instrumentControls.percentPrices", 1);
     }
 
@@ -92,6 +98,26 @@ public final class InstrumentControls {
                 instrumentId / Integer.SIZE % 2,
                 1 << instrumentId,
                 priceType == PriceType.PERCENT);
+    }
+
+    public void setPriceBand(int instrumentId, PriceBand band) {
+        int row = priceBands.findRow(instrumentId, 0);
+        if (row != Table.NO_ROW) {
+            priceBands.deleteRow(row);
+        }
+        if (band.referencePrice() > 0) {
+            row = priceBands.insertRow(instrumentId, 0);
+            priceBands.getTable().set(row, REFERENCE_PRICE, band.referencePrice());
+            priceBands.getTable().set(row, MAX_DEVIATION, band.maxDeviation());
+        }
+    }
+
+    public PriceBand getPriceBand(int instrumentId) {
+        int row = priceBands.findRow(instrumentId, 0);
+        Table table = priceBands.getTable();
+        return row == Table.NO_ROW
+                ? PriceBand.NONE
+                : new PriceBand(table.get(row, REFERENCE_PRICE), table.get(row, MAX_DEVIATION));
     }
 
     public boolean hasMaxOrderValues() {

@@ -1,5 +1,6 @@
 package dev.mulberry.node.control;
 
+import dev.mulberry.engine.site.PriceBand;
 import dev.mulberry.engine.RiskCommandWriter;
 import dev.mulberry.engine.allowance.Allowances;
 import dev.mulberry.node.reference.ReferenceData;
@@ -10,7 +11,7 @@ import java.time.Instant;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The part of {@link ShardControlService} that brings the value rules, the daily limits and their time zone into the
+ * The part of {@link ShardControlService} that brings the price bands, the value rules, the daily limits and their time zone into the
  * engine.
  */
 final class RiskControlProposer {
@@ -20,9 +21,14 @@ final class RiskControlProposer {
     private final RiskCommandWriter commands = new RiskCommandWriter();
 
     private long nextOffsetCheckNanos;
+    private long proposedBandsVersion;
 
     RiskControlProposer(Shard shard) {
         this.shard = shard;
+    }
+
+    void forgetProposals() {
+        proposedBandsVersion = 0;
     }
 
     /** Proposes what the engine lacks of a new version. */
@@ -35,6 +41,7 @@ final class RiskControlProposer {
                         commands.writeValueRules(data.getVersion(), id, rules.maxOrderValue(), rules.priceType()));
             }
         }
+        proposePriceBands(data);
         proposeUtcOffset(data);
         Allowances allowances = shard.getEngine().getControls().getAllowances();
         data.getDailyLimits().forEach((firmId, limit) -> {
@@ -43,6 +50,22 @@ final class RiskControlProposer {
                         commands.writeDailyLimit(data.getVersion(), firmId, limit, shard.getShardId(), shardCount));
             }
         });
+    }
+
+    /** The engine must have applied the proposals for other versions of {@code data}. */
+    void proposePriceBands(ReferenceData data) {
+        if (proposedBandsVersion == data.getVersion()
+                || shard.getNodeContext().getSiteState().getSiteRulesVersion() < PriceBand.FIRST_RULES_VERSION) {
+            return;
+        }
+        proposedBandsVersion = data.getVersion();
+        int shardCount = shard.getNodeContext().getTopology().getShardCount();
+        for (int id = shard.getShardId(); id < data.getInstruments().size(); id += shardCount) {
+            PriceBand band = PriceBand.of(data.getRiskRules().getRules(id));
+            if (!band.equals(shard.getEngine().getControls().getPriceBand(id))) {
+                proposeCommand(commands.writePriceBand(data.getVersion(), id, band));
+            }
+        }
     }
 
     /** Follows daylight saving time, which changes the offset without a new version. */

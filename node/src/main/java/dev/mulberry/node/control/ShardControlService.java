@@ -97,6 +97,7 @@ final class ShardControlService implements ShardService {
         proposedInstrumentsVersion = 0;
         shard.setTradingEnd(Loop.NO_DEADLINE);
         counterparties.forgetProposals();
+        riskControls.forgetProposals();
         quoteProtections.forgetProposals();
         appliedVersionConsumer.accept(ReferencePublisher.NOT_LEADER);
     }
@@ -138,6 +139,7 @@ final class ShardControlService implements ShardService {
             if (data.isLoaded() && data.getVersion() == appliedVersion) {
                 // The rules version can rise without a change of the data.
                 counterparties.proposeDifference(data);
+                riskControls.proposePriceBands(data);
             }
             riskControls.pollUtcOffset(data, nowNanos);
         }

@@ -75,6 +75,19 @@ class RiskRulesScenarioTest extends Scenario {
     }
 
     @Test
+    void postingOutsideANewBandCanBeReducedButNotIncreased() {
+        setRules("200", "", "0");
+
+        assertThat(sendAmend(Protocol.UNCHANGED, 901)).isEqualTo(Reason.PRICE_OUT_OF_BAND);
+        assertThat(sendAmend(Protocol.UNCHANGED, 800)).isEqualTo(Reason.NONE);
+        dealer.moveToSite("b", MovePolicy.REQUIRE_SEEN_HISTORY);
+        runForMillis(500);
+        assertThat(sendAmend(Protocol.UNCHANGED, 801)).isEqualTo(Reason.PRICE_OUT_OF_BAND);
+        setRules("105", "", "");
+        assertThat(sendAmend(Protocol.UNCHANGED, 801)).isEqualTo(Reason.NONE);
+    }
+
+    @Test
     void newReferencePriceMovesTheBand() {
         setRules("200", "", "");
 
