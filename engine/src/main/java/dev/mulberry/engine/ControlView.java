@@ -1,11 +1,11 @@
 package dev.mulberry.engine;
 
-import dev.mulberry.engine.site.PriceBand;
 import dev.mulberry.engine.allowance.Allowances;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.engine.site.Counterparties;
 import dev.mulberry.engine.site.InstrumentControls;
+import dev.mulberry.engine.site.PriceBand;
 import dev.mulberry.engine.site.QuoteProtections;
 import dev.mulberry.protocol.PriceType;
 

@@ -1,12 +1,12 @@
 package dev.mulberry.engine;
 
-import dev.mulberry.engine.site.PriceBand;
-import dev.mulberry.engine.command.PriceBandCommandEncoder;
 import dev.mulberry.engine.allowance.DailyLimit;
 import dev.mulberry.engine.command.DailyLimitCommandEncoder;
 import dev.mulberry.engine.command.MessageHeaderEncoder;
+import dev.mulberry.engine.command.PriceBandCommandEncoder;
 import dev.mulberry.engine.command.TimeZoneCommandEncoder;
 import dev.mulberry.engine.command.ValueRulesCommandEncoder;
+import dev.mulberry.engine.site.PriceBand;
 import dev.mulberry.protocol.PriceType;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;

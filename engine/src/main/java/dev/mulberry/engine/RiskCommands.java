@@ -1,16 +1,16 @@
 package dev.mulberry.engine;
 
-import dev.mulberry.engine.site.PriceBand;
-import dev.mulberry.engine.command.PriceBandCommandDecoder;
 import dev.mulberry.engine.allowance.exchange.AllowanceExchange;
 import dev.mulberry.engine.command.AllowanceCommandDecoder;
 import dev.mulberry.engine.command.AllowanceRefreshCommandDecoder;
 import dev.mulberry.engine.command.DailyLimitCommandDecoder;
 import dev.mulberry.engine.command.MessageHeaderDecoder;
+import dev.mulberry.engine.command.PriceBandCommandDecoder;
 import dev.mulberry.engine.command.TimeZoneCommandDecoder;
 import dev.mulberry.engine.command.ValueRulesCommandDecoder;
 import dev.mulberry.engine.ledger.Request;
 import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.site.PriceBand;
 import dev.mulberry.protocol.PriceType;
 import org.agrona.DirectBuffer;
 
@@ -76,7 +76,8 @@ final class RiskCommands {
                 && Request.isValidId(command.instrumentId())) {
             state.controls()
                     .getInstruments()
-                    .setPriceBand(command.instrumentId(), new PriceBand(command.referencePrice(), command.maxDeviation()));
+                    .setPriceBand(
+                            command.instrumentId(), new PriceBand(command.referencePrice(), command.maxDeviation()));
         }
     }
 

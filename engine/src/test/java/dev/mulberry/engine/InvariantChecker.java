@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
+import dev.mulberry.engine.ledger.PendingRequests;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import java.util.HashMap;
@@ -36,6 +37,13 @@ final class InvariantChecker {
     /** Whether a request ran at any site, or a cancel said that it never would. The site of each key is unknown. */
     private final Map<PostingName, Boolean> hasRunByRequest = new HashMap<>();
 
+    private final boolean settlesAmends;
+
+    /** @param rulesVersion the lowest that any event was logged under */
+    InvariantChecker(int rulesVersion) {
+        settlesAmends = rulesVersion >= PendingRequests.SETTLEMENT_RULES_VERSION;
+    }
+
     /** Takes an event that is part of the final history. */
     void checkEvent(int origin, Event event) {
         if (event.getType() == EventType.POSTED || event.hasFlag(Event.FLAG_FIRST)) {
@@ -63,9 +71,13 @@ final class InvariantChecker {
                 assertThat(account.filled).as("oversold at %s", event).isLessThanOrEqualTo(account.postedQuantity);
             }
             case CANCELLED -> checkCancelled(event);
-            case IN_DOUBT ->
-                getAccount(event, event.getRequestId(), event.get(EventField.POSTING_SITE)).inDoubt =
-                        event.get(EventField.QUANTITY);
+            case IN_DOUBT -> {
+                Account account = getAccount(event, event.getRequestId(), event.get(EventField.POSTING_SITE));
+                assertThat(event.get(EventField.QUANTITY))
+                        .as("quantity of %s", event)
+                        .isGreaterThanOrEqualTo(settlesAmends ? account.inDoubt : 0);
+                account.inDoubt = event.get(EventField.QUANTITY);
+            }
             default -> {}
         }
     }
@@ -74,7 +86,13 @@ final class InvariantChecker {
     void recordLostEvent(int origin, Event event) {
         switch (event.getType()) {
             case POSTED -> getAccount(event, event.getRequestId(), origin).lostIssued += event.get(EventField.QUANTITY);
-            case AMENDED -> getTarget(event).lostIssued += event.get(EventField.QUANTITY);
+            case AMENDED -> {
+                // The survivors know an amend that one of them forwarded.
+                long forwarder = event.get(EventField.FORWARDER);
+                if (!settlesAmends || forwarder == 0 || forwarder == 1 + origin) {
+                    getTarget(event).lostIssued += event.get(EventField.QUANTITY);
+                }
+            }
             case FILL -> getFilledAccount(event).lostFilled += event.get(EventField.QUANTITY);
             default -> {}
         }

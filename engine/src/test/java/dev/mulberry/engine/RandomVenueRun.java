@@ -468,7 +468,8 @@ final class RandomVenueRun {
     }
 
     private void checkHistory() {
-        InvariantChecker checker = new InvariantChecker();
+        InvariantChecker checker =
+                new InvariantChecker(initialRulesVersion == 0 ? EntryWriter.MAX_RULES_VERSION : initialRulesVersion);
         Set<Long> unansweredIds = new HashSet<>();
         Set<Long> answeredIds = new HashSet<>(Set.of(0L));
         ShardEngine survivor = getLiveSites().getFirst().engine;

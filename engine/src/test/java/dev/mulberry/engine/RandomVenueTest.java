@@ -44,13 +44,14 @@ class RandomVenueTest {
         }
         if (SEED_COUNT >= 200) {
             // A proxy vote takes the loss of two sites, and a restore that of three. The simulator covers both.
-            // Only older rules log MASS_CANCEL_ACCEPTED and MASS_CANCELLED.
+            // Only older rules log MASS_CANCEL_ACCEPTED, MASS_CANCELLED and INCREASE_IN_DOUBT.
             assertThat(reachedTypes)
                     .isEqualTo(EnumSet.complementOf(EnumSet.of(
                             EventType.PROXY_JOIN_VOTE,
                             EventType.VENUE_RESTORED,
                             EventType.MASS_CANCEL_ACCEPTED,
                             EventType.MASS_CANCELLED,
+                            EventType.INCREASE_IN_DOUBT,
                             EventType.FRONTIER_MARKER,
                             EventType.OPERATOR_CANCEL,
                             EventType.FILL_BUSTED,
@@ -59,7 +60,7 @@ class RandomVenueTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 4, 5})
+    @ValueSource(ints = {3, 4, 5, 6})
     void conservesQuotaAndConvergesWhileSitesChangeTheirRulesVersion(int initialRulesVersion) {
         for (long seed = FIRST_SEED; seed < FIRST_SEED + Math.ceilDiv(SEED_COUNT, 4); seed++) {
             assertThatCode(new RandomVenueRun(seed).withUpgrade(initialRulesVersion)::run)
@@ -105,8 +106,20 @@ class RandomVenueTest {
         assertThatThrownBy(checker::checkLostFills).hasMessageContaining("lost fills");
     }
 
+    @Test
+    void checkerCatchesLostFillOfAForwardedIncreaseAndAFallingReport() {
+        InvariantChecker checker = createCheckerWithPosting();
+        checker.recordLostEvent(2, createEvent(EventType.AMENDED, 20).set(EventField.FORWARDER, 1));
+        checker.recordLostEvent(2, createEvent(EventType.FILL, 3));
+        checker.checkEvent(0, createEvent(EventType.IN_DOUBT, 2));
+
+        assertThatThrownBy(checker::checkLostFills).hasMessageContaining("lost fills");
+        assertThatThrownBy(() -> checker.checkEvent(1, createEvent(EventType.IN_DOUBT, 1)))
+                .hasMessageContaining("quantity of");
+    }
+
     private static InvariantChecker createCheckerWithPosting() {
-        InvariantChecker checker = new InvariantChecker();
+        InvariantChecker checker = new InvariantChecker(EntryWriter.MAX_RULES_VERSION);
         checker.checkEvent(0, createEvent(EventType.POSTED, 10));
         return checker;
     }

@@ -158,7 +158,7 @@ final class Timeline {
             case "RESUMED" -> capitalize(site) + " fills it again.";
             case "POSTING_CLOSED" -> "Nothing is left of it; " + fields.path("filled_quantity") + " was filled.";
             case "IN_DOUBT" -> "Lost sites held " + fields.path("quantity") + " of it, which is never sold.";
-            case "INCREASE_IN_DOUBT" ->
+            case "INCREASE_IN_DOUBT", "ISSUED_IN_DOUBT" ->
                 "A lost site may have sold the increase of " + fields.path("quantity") + ", which is never sold again.";
             default -> fields.toString();
         };

@@ -143,7 +143,7 @@ public final class Cancels {
         escrow.applyTransitions(posting);
         int postingSite = postings.getPostingSite(posting);
         if (findAwaitedSites(posting, stoppedSites | Sites.toSet(state.getLocalSite())) == Sites.EMPTY_SET
-                && !escrow.hasUndecidedMove(posting)) {
+                && !isUndecided(posting)) {
             inDoubtReporter.accept(posting);
             logCancelled(cancel, postingSite, escrow.getFilled(posting), Reason.NONE);
         } else {
@@ -169,9 +169,14 @@ public final class Cancels {
         for (int posting = findFirstPosting(cancel); posting != NO_ROW; posting = postings.findNext(posting)) {
             if (pending.isTombstone(row) || postings.getPostingSite(posting) == postingSite) {
                 escrow.applyTransitions(posting);
-                inDoubtReporter.accept(posting);
+                if (!awaitsSettlement()
+                        || (findAwaitedSites(posting, acknowledgingSites) == Sites.EMPTY_SET
+                                && !isUndecided(posting))) {
+                    // An earlier report could be concurrent with a higher one of the home.
+                    inDoubtReporter.accept(posting);
+                }
                 awaitedSites |= findAwaitedSites(posting, acknowledgingSites);
-                undecided |= escrow.hasUndecidedMove(posting);
+                undecided |= isUndecided(posting);
                 filled = Math.max(0, filled) + escrow.getFilled(posting);
             }
         }
@@ -189,6 +194,18 @@ public final class Cancels {
                 logCancelled(cancel, postingSite, total, Reason.TARGET_CLOSED);
             }
         }
+    }
+
+    /** Returns whether the posting's balances can change although every site has stopped it. */
+    private boolean isUndecided(int posting) {
+        // The closure of a retired home's log shows which amends are unsettled, and starts a review.
+        return escrow.hasUndecidedMove(posting)
+                || pending.hasUnsettledAmends(postings, posting)
+                || (awaitsSettlement() && !state.membership().isActive(postings.getHome(posting)));
+    }
+
+    private boolean awaitsSettlement() {
+        return state.controls().getRulesVersion() >= PendingRequests.SETTLEMENT_RULES_VERSION;
     }
 
     /** A retired site counts too: it may have run the target, and checks nothing. */

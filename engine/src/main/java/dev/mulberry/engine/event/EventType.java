@@ -219,9 +219,14 @@ public enum EventType {
     IN_DOUBT(21, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, POSTING_SITE, QUANTITY),
     /**
      * Moves QUANTITY from the origin's share into doubt: the preceding AMENDED issued it, and a lost home may have done
-     * so too.
+     * so too. Rules before version 7 log it.
      */
     INCREASE_IN_DOUBT(33, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, POSTING_SITE, QUANTITY),
+    /**
+     * Issues QUANTITY into doubt, because a lost home may have issued and sold it. The AMENDED that follows has the new
+     * total.
+     */
+    ISSUED_IN_DOUBT(110, ACCOUNT_ID, REQUEST_ID, INSTRUMENT_ID, POSTING_SITE, QUANTITY),
     /**
      * Asks each site for QUANTITY_A to _C of postings on SIDE at PRICE or better, for an order that has QUANTITY left
      * and can use no less than MIN_QUANTITY.

@@ -296,6 +296,12 @@ public final class Escrow {
         setFlag(posting, Postings.FLAG_IN_DOUBT_UNREPORTED, true);
     }
 
+    void issueIntoDoubt(int posting, long quantity) {
+        issueQuantity(posting, quantity);
+        addBalance(posting, IN_DOUBT, quantity);
+        setFlag(posting, Postings.FLAG_IN_DOUBT_UNREPORTED, true);
+    }
+
     /** Applies an AMENDED or REPRICED event of the home. */
     void amendPosting(int posting, int home, Event amended) {
         long increase = 0;

@@ -82,6 +82,12 @@ final class Ledger {
                                 event.getInt(EventField.POSTING_SITE)),
                         origin,
                         event.get(EventField.QUANTITY));
+            case ISSUED_IN_DOUBT -> {
+                int posting = findPosting(event, event.getRequestId());
+                if (posting != NO_ROW) {
+                    escrow.issueIntoDoubt(posting, event.get(EventField.QUANTITY));
+                }
+            }
             case TRANSFER -> applyItems(origin, index, event);
             case PARK, RELEASE, ROLLOVER, FENCE_VOTE -> applyReserveEvent(origin, index, event);
             case SITE_RETIRED -> {
@@ -160,7 +166,10 @@ final class Ledger {
     private void applyAmendRequested(int origin, long index, Event event) {
         int home = event.getInt(EventField.SITE);
         int owner = state.membership().isClosed(home) ? Sites.getFirstPeer(home) : home;
-        pending.add(PendingRequests.KIND_FORWARDED_AMEND, origin, index, owner, event);
+        int row = pending.add(PendingRequests.KIND_FORWARDED_AMEND, origin, index, owner, event);
+        if (owner != home) {
+            pending.markUnsettled(row);
+        }
     }
 
     private void applyReductionStarted(int origin, long index, Event event) {
@@ -172,7 +181,14 @@ final class Ledger {
     }
 
     private void applyAmended(int origin, Event event) {
-        int posting = requireTarget(event);
+        int posting = findPosting(event, event.getTargetRequestId());
+        if (posting == NO_ROW && state.membership().countClosures() > 0) {
+            // A survivor that was still under rules version 6 has ended the posting without awaiting this answer.
+            pending.removeAnswered(PendingRequests.KIND_FORWARDED_AMEND, origin, event);
+            pending.removeAnswered(PendingRequests.KIND_REDUCTION, origin, event);
+            return;
+        }
+        requireLive(event, posting);
         boolean frozen = postings.hasAnyFlag(posting, Postings.FLAG_FROZEN);
         if (frozen && event.getType() == EventType.REPRICED) {
             pending.clearPrice(pending.findReduction(
@@ -283,6 +299,11 @@ final class Ledger {
         return escrow.findPosting(event.getAccountId(), postingRequestId, event.getInstrumentId(), site);
     }
 
+    private int findPosting(Event event, long postingRequestId) {
+        return escrow.findPosting(
+                event.getAccountId(), postingRequestId, event.getInstrumentId(), event.getInt(EventField.POSTING_SITE));
+    }
+
     private int requireTarget(Event event) {
         return requirePosting(
                 event, event.getAccountId(), event.getTargetRequestId(), event.getInt(EventField.POSTING_SITE));
@@ -290,11 +311,15 @@ final class Ledger {
 
     private int requirePosting(Event event, int accountId, long requestId, int postingSite) {
         int posting = escrow.findPosting(accountId, requestId, event.getInstrumentId(), postingSite);
+        requireLive(event, posting);
+        return posting;
+    }
+
+    private void requireLive(Event event, int posting) {
         if (posting == NO_ROW) {
             throw new IllegalStateException(
                     "event names a posting that is not live at site " + state.getLocalSite() + ": " + event);
         }
-        return posting;
     }
 
     private static long getPostingRequestId(Event event) {

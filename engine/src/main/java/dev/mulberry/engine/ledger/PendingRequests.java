@@ -32,6 +32,9 @@ public final class PendingRequests extends RequestRows {
      */
     public static final int INHERITANCE_RULES_VERSION = 5;
 
+    /** From this version, a posting stays open until its {@linkplain #isUnsettled unsettled} amends are answered. */
+    public static final int SETTLEMENT_RULES_VERSION = 7;
+
     public static final int KIND_CANCEL = 1;
 
     /** An amend that its posting's home has not executed yet. */
@@ -44,6 +47,10 @@ public final class PendingRequests extends RequestRows {
 
     private static final int FLAG_ANSWERED = FLAG_REVIEW_QUEUED << 1;
     private static final int FLAG_OVERFLOWED = FLAG_ANSWERED << 1;
+    private static final int FLAG_UNSETTLED = FLAG_OVERFLOWED << 1;
+
+    /** An amend waits for the end of this reduction. */
+    private static final int FLAG_AWAITED = FLAG_UNSETTLED << 1;
 
     /** A tombstone's flags hold the set of sites that have logged its target, and of those that certainly have not. */
     private static final int LOGGED_SITES_SHIFT = 8;
@@ -78,6 +85,7 @@ public final class PendingRequests extends RequestRows {
     private final WorkBudget budget;
     private final int localSite;
     private final PendingOverflow overflow;
+    private final UnsettledAmends unsettledAmends;
 
     /** The set of sites whose last acknowledgement may cover requests that are still in {@link #waitQueues}. */
     private int unfinishedAcknowledgements;
@@ -111,6 +119,7 @@ public final class PendingRequests extends RequestRows {
         this.budget = budget;
         this.localSite = localSite;
         overflow = new PendingOverflow(store);
+        unsettledAmends = new UnsettledAmends(store);
         store.addRestoreListener(() -> Arrays.fill(minWaitIndexes, 0));
         store.addScalar(
                 "pendingRequests.unfinishedAcknowledgements",
@@ -199,6 +208,27 @@ public final class PendingRequests extends RequestRows {
     public boolean isInherited(int request) {
         return controls.getRulesVersion() >= INHERITANCE_RULES_VERSION
                 && transitions.hasClosure(table.getInt(request, FIRST_OWNER), table.getInt(request, TRANSITION_COUNT));
+    }
+
+    /**
+     * Returns whether the request is an amend of the quantity that was forwarded to a lost home, which may have sold
+     * what it adds.
+     */
+    public boolean isUnsettled(int request) {
+        return hasFlag(request, FLAG_UNSETTLED);
+    }
+
+    public boolean hasUnsettledAmends(Postings postings, int posting) {
+        return unsettledAmends.getCount() > 0
+                && unsettledAmends.containsTarget(
+                        postings.getAccountId(posting),
+                        postings.getRequestId(posting),
+                        postings.getInstrumentId(posting));
+    }
+
+    /** Has this site's forwarded amends reviewed again when {@code reduction} ends. */
+    public void awaitReduction(int reduction) {
+        setFlag(reduction, FLAG_AWAITED, true);
     }
 
     /** Returns whether a new amend that ran at once could overtake an inherited one. */
@@ -303,22 +333,37 @@ public final class PendingRequests extends RequestRows {
         }
         for (int request = NO_ROW + 1; request <= getLastRow(); request++) {
             if (isLive(request)) {
-                setFlag(request, Sites.ALL, false);
+                setFlag(request, Sites.ALL | FLAG_AWAITED, false);
                 overflow.removeWaitingCancel(request);
             }
         }
     }
 
-    /**
-     * Queues the amends that a closure has passed to this site: the started reductions, and then the others in log
-     * order.
-     */
+    /** Marks the amends that a closure has passed on, and queues those that it has passed to this site. */
     void queueInheritedAmends() {
-        IntStream.rangeClosed(NO_ROW + 1, getLastRow())
-                .filter(request -> isLive(request)
-                        && getKind(request) != KIND_CANCEL
-                        && isInherited(request)
-                        && getOwner(request) == localSite)
+        streamAmends().filter(this::isInherited).forEach(this::markUnsettled);
+        queueAmends(streamAmends().filter(this::isInherited));
+    }
+
+    /** Has no effect on any request but a forwarded amend of the quantity. */
+    void markUnsettled(int request) {
+        if (controls.getRulesVersion() >= SETTLEMENT_RULES_VERSION
+                && getKind(request) == KIND_FORWARDED_AMEND
+                && getQuantity(request) != Protocol.UNCHANGED
+                && !isUnsettled(request)) {
+            setFlag(request, FLAG_UNSETTLED, true);
+            unsettledAmends.addToCount(getAccountId(request), getTargetRequestId(request), getInstrumentId(request), 1);
+        }
+    }
+
+    private IntStream streamAmends() {
+        return IntStream.rangeClosed(NO_ROW + 1, getLastRow())
+                .filter(request -> isLive(request) && getKind(request) != KIND_CANCEL);
+    }
+
+    /** Queues those that this site owns: the started reductions, and then the others in log order. */
+    private void queueAmends(IntStream amends) {
+        amends.filter(request -> getOwner(request) == localSite)
                 .boxed()
                 .sorted(Comparator.<Integer, Boolean>comparing(request -> getKind(request) != KIND_REDUCTION)
                         .thenComparingLong(this::getTimestamp)
@@ -371,7 +416,15 @@ public final class PendingRequests extends RequestRows {
                 if (hasOverflowed(request)) {
                     overflow.removeRequest(request, isTombstone(request));
                 }
+                if (isUnsettled(request)) {
+                    unsettledAmends.addToCount(
+                            answer.getAccountId(), answer.getTargetRequestId(), answer.getInstrumentId(), -1);
+                }
+                boolean isAwaited = hasFlag(request, FLAG_AWAITED);
                 deleteRow(request);
+                if (isAwaited) {
+                    queueAmends(streamAmends());
+                }
                 // An owner can inherit a copy of its own request, and may have been reviewing the other row.
                 queueReviewsOfTarget(answer.getAccountId(), answer.getTargetRequestId(), answer.getInstrumentId());
                 for (int copy = findOverflowedCopy(answer); copy != NO_ROW; copy = findNextCopy(copy, answer)) {

@@ -34,7 +34,7 @@ import dev.mulberry.protocol.RequestIdOrder;
  * retires only from its own share.
  *
  * <p>A lost home may have executed the amends that its successor inherits, and sold what they issued. The successor
- * puts such an increase in doubt.
+ * puts such an increase in doubt, whatever would now reject it. No site closes the posting before that.
  */
 final class Amends {
     private static final int SOLD_OUT_RULES_VERSION = 4;
@@ -89,13 +89,44 @@ final class Amends {
 
     /** Executes an amend that another site forwarded. */
     void reviewForwarded(int row, Request amend) {
-        executeOrForward(amend, findTarget(row, amend), pending.isInherited(row));
+        int posting = findTarget(row, amend);
+        if (posting == NO_ROW
+                || postings.getHome(posting) != localSite
+                || !pending.hasUnsettledAmends(postings, posting)) {
+            executeOrForward(amend, posting, pending.isInherited(row));
+            return;
+        }
+        if (exceedsPendingReduction(amend, posting)) {
+            pending.awaitReduction(findReduction(amend, posting));
+            return;
+        }
+        // That review closes the posting if nothing is left after the last unsettled amend.
+        postings.queueReview(posting);
+        if (pending.isUnsettled(row)
+                && amend.quantity > escrow.getPostedQuantity(posting)
+                && rules.canAmendTotal(posting, amend.quantity)) {
+            settleIncrease(amend, posting);
+        } else {
+            executeOrForward(amend, posting, pending.isInherited(row));
+        }
+    }
+
+    /** The increase adds nothing that can trade. Only its price depends on the checks. */
+    private void settleIncrease(Request amend, int posting) {
+        if (checkTarget(amend, posting) != Reason.NONE) {
+            amend.price = Protocol.UNCHANGED;
+        }
+        maintenance.issueIntoDoubt(posting, amend.quantity - escrow.getPostedQuantity(posting));
+        log.append(beginFinal(amend, EventType.AMENDED, posting).set(EventField.QUANTITY, amend.quantity));
+        maintenance.reportInDoubtQuota(posting);
     }
 
     /** Makes a pending reduction final once the frozen shares cover it. */
     void reviewReduction(int row, Request amend) {
         int posting = findTarget(row, amend);
-        if (posting == NO_ROW || postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED)) {
+        boolean isCancelled = posting != NO_ROW && postings.hasAnyFlag(posting, Postings.FLAG_CANCELLED);
+        // Before the cancel, a lost home may have completed the reduction, and issued the frozen shares again.
+        if (posting == NO_ROW || (isCancelled && !pending.hasUnsettledAmends(postings, posting))) {
             rejectReduction(row, amend, Reason.TARGET_CLOSED);
             return;
         }
@@ -105,7 +136,13 @@ final class Amends {
         }
         // The other survivor may already have put a retired site's share in doubt.
         int frozenSites = pending.getAcknowledgingSites(row) & membership.getActiveSites();
-        if (escrow.hasUndecidedMove(posting) || !tryAmendTotal(amend, posting, frozenSites)) {
+        boolean isUndecided = escrow.hasUndecidedMove(posting);
+        if (!isUndecided && tryAmendTotal(amend, posting, frozenSites)) {
+            return;
+        }
+        if (isCancelled && !isUndecided) {
+            rejectReduction(row, amend, Reason.TARGET_CLOSED);
+        } else {
             pending.awaitAcknowledgements(row, findHoldingSites(posting) & ~pending.getAcknowledgingSites(row));
         }
     }
@@ -157,7 +194,8 @@ final class Amends {
         if (reason != Reason.NONE) {
             amend.reject(log, reason);
         } else if (postings.getHome(posting) != localSite
-                || (amend.pendingTimestamp == Request.NOT_PENDING && pending.hasInheritedBacklog())) {
+                || (amend.pendingTimestamp == Request.NOT_PENDING
+                        && (pending.hasInheritedBacklog() || pending.hasUnsettledAmends(postings, posting)))) {
             log.append(beginPending(amend, EventType.AMEND_REQUESTED, posting)
                     .set(EventField.SITE, postings.getHome(posting)));
         } else if (amend.quantity == Protocol.UNCHANGED) {
@@ -208,7 +246,10 @@ final class Amends {
         return amend.price == Protocol.UNCHANGED
                 && amend.quantity > escrow.getPostedQuantity(posting)
                 && postings.getHome(posting) == localSite
-                && state.controls().getInstruments().getPriceBand(amend.instrumentId).excludesPrice(findNewPrice(amend, posting));
+                && state.controls()
+                        .getInstruments()
+                        .getPriceBand(amend.instrumentId)
+                        .excludesPrice(findNewPrice(amend, posting));
     }
 
     /** Returns the price that {@code amend} would leave, which may be that of the reduction that it supersedes. */

@@ -99,7 +99,9 @@ final class PostingMaintenance {
             if (!state.withdrawals().getCloseWatermarks().coversPosting(posting)) {
                 releaseFrozenQuota(posting);
             }
-        } else if (isHome && escrow.getRemaining(posting) == 0) {
+        } else if (isHome
+                && escrow.getRemaining(posting) == 0
+                && !state.pending().hasUnsettledAmends(postings, posting)) {
             log.append(beginEvent(EventType.POSTING_CLOSED, posting)
                     .set(EventField.FILLED_QUANTITY, escrow.getFilled(posting)));
         }
@@ -110,6 +112,10 @@ final class PostingMaintenance {
         if (postings.hasAnyFlag(posting, Postings.FLAG_IN_DOUBT_UNREPORTED)) {
             log.append(beginEvent(EventType.IN_DOUBT, posting).set(EventField.QUANTITY, escrow.getInDoubt(posting)));
         }
+    }
+
+    void issueIntoDoubt(int posting, long quantity) {
+        log.append(beginEvent(EventType.ISSUED_IN_DOUBT, posting).set(EventField.QUANTITY, quantity));
     }
 
     /** Moves {@code quantity} of this site's share into doubt, and tells the dealer. */

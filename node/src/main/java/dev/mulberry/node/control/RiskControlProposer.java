@@ -1,8 +1,8 @@
 package dev.mulberry.node.control;
 
-import dev.mulberry.engine.site.PriceBand;
 import dev.mulberry.engine.RiskCommandWriter;
 import dev.mulberry.engine.allowance.Allowances;
+import dev.mulberry.engine.site.PriceBand;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.shard.Shard;
@@ -11,8 +11,8 @@ import java.time.Instant;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The part of {@link ShardControlService} that brings the price bands, the value rules, the daily limits and their time zone into the
- * engine.
+ * The part of {@link ShardControlService} that brings the price bands, the value rules, the daily limits and their time
+ * zone into the engine.
  */
 final class RiskControlProposer {
     private static final long OFFSET_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);

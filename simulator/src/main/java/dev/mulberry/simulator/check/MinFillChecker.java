@@ -29,7 +29,7 @@ public record MinFillChecker(Instrument instrument, long minFillQuantity) {
             switch (event.getType()) {
                 // The survivors amend without the lost site's last events, so the sums over all events no longer are
                 // remainders.
-                case SITE_RETIRED, IN_DOUBT, INCREASE_IN_DOUBT -> totalsByPosting.clear();
+                case SITE_RETIRED, IN_DOUBT, INCREASE_IN_DOUBT, ISSUED_IN_DOUBT -> totalsByPosting.clear();
                 default -> {
                     if (isOfInstrument) {
                         checkEvent(committed, totalsByPosting);
