@@ -42,6 +42,7 @@ public final class ControlVersionChecker implements ShardObserver {
         if (event.getType() == EventType.FILL
                 && origin == shard.getNodeContext().getSite()
                 && shard.isLeader()
+                && !shard.isInInitialImport()
                 && shard.getEngine().getRulesVersion() >= Controls.ATOMIC_VERSION_RULES_VERSION) {
             ReferenceData data =
                     dataByVersion.get(shard.getEngine().getControls().getControlVersion());
