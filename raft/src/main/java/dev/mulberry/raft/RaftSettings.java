@@ -57,6 +57,18 @@ public record RaftSettings(
         }
     }
 
+    public RaftSettings withRetention(int newRetainedBytes, int maxChunkBytes) {
+        return new RaftSettings(
+                heartbeatIntervalNanos,
+                electionTimeoutNanos,
+                electionStaggerNanos,
+                Math.clamp(Integer.highestOneBit(maxChunkBytes), MIN_CHUNK_BYTES, chunkBytes),
+                maxBatchBytes,
+                maxInFlightBytes,
+                newRetainedBytes,
+                maxRetainedBytes);
+    }
+
     /** Returns these settings with every size divided by {@code divisor}, so that short tests reach the limits. */
     public RaftSettings divideSizes(int divisor) {
         return new RaftSettings(

@@ -12,8 +12,11 @@ enum ClientResource {
     /** Unsent output, and input that has been read and not handled. */
     BUFFERS("buffered bytes", 8, 1, 4);
 
-    /** A smaller heap gets the limits of this one, because a single session's history pages need several megabytes. */
-    private static final long MIN_HEAP_BYTES_PER_LOOP = 256L << 20;
+    /** A smaller heap, which only a simulated node has, gets the limits of this one. */
+    private static final long MIN_HEAP_BYTES = 256L << 20;
+
+    /** A single session's history pages need several megabytes. */
+    private static final long MIN_BUFFER_BYTES = 8L << 20;
 
     private final String description;
     private final int heapDivisor;
@@ -32,12 +35,19 @@ enum ClientResource {
     }
 
     long getLoopLimit(NodeSettings settings) {
-        return Math.max(MIN_HEAP_BYTES_PER_LOOP, settings.heapBytes() / settings.gatewayLoopCount())
-                / heapDivisor
-                / unitBytes;
+        return Math.max(getLoopShare(settings), getAccountLimit(settings));
     }
 
     long getAccountLimit(NodeSettings settings) {
-        return getLoopLimit(settings) / accountDivisor;
+        return Math.max(this == BUFFERS ? MIN_BUFFER_BYTES : 0, getLoopShare(settings) / accountDivisor);
+    }
+
+    /** Returns the units that {@code lengthBytes} take beyond the first. */
+    int countExtraUnits(int lengthBytes) {
+        return lengthBytes / unitBytes;
+    }
+
+    private long getLoopShare(NodeSettings settings) {
+        return Math.max(MIN_HEAP_BYTES, settings.heapBytes()) / settings.gatewayLoopCount() / heapDivisor / unitBytes;
     }
 }

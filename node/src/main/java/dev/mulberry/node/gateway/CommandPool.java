@@ -17,6 +17,9 @@ final class CommandPool {
     private final MemoryLimit memory;
     private int throttledCount;
 
+    /** The units of {@link #memory} that long client texts take, beyond one for each command. */
+    private long extraUnitCount;
+
     CommandPool(MemoryLimit memory) {
         this.memory = memory;
     }
@@ -31,7 +34,7 @@ final class CommandPool {
 
     /** Returns the commands in use, without those that only other accounts' windows hold back. */
     long countCompetingCommands(AccountUsage account) {
-        return memory.getUsedUnits() - Math.max(0, throttledCount - memory.getUsedUnits(account));
+        return memory.getUsedUnits() - extraUnitCount - Math.max(0, throttledCount - memory.getUsedUnits(account));
     }
 
     PendingCommand acquireCommand(Session session, DirectBuffer engineCommand, int length) {
@@ -49,7 +52,7 @@ final class CommandPool {
         command.streamPosition = PendingCommand.UNKNOWN_POSITION;
         command.setSession(session);
         session.addPendingCommands(1);
-        memory.addUnits(session.getUsage(), 1);
+        addUnits(command, 1);
         return command;
     }
 
@@ -74,7 +77,7 @@ final class CommandPool {
 
     void releaseCommand(PendingCommand command) {
         command.getSession().addPendingCommands(-1);
-        memory.addUnits(command.getSession().getUsage(), -1);
+        addUnits(command, -1);
         command.setInWindow(false);
         command.setSession(null);
         command.massCancel = null;
@@ -82,5 +85,11 @@ final class CommandPool {
         command.withdrawnWhileHeld = false;
         command.withdrawnRequestId = PendingCommand.NO_TARGET;
         freeCommands.push(command);
+    }
+
+    private void addUnits(PendingCommand command, int sign) {
+        int extraUnits = ClientResource.COMMANDS.countExtraUnits(command.length);
+        extraUnitCount += (long) sign * extraUnits;
+        memory.addUnits(command.getSession().getUsage(), sign * (1L + extraUnits));
     }
 }

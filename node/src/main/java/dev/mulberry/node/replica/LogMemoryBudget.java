@@ -5,8 +5,8 @@ import dev.mulberry.raft.RaftSettings;
 import java.util.List;
 
 /**
- * Bounds the heap that the log entries of one loop's replicas take. Each shard loop has an equal part of the node's
- * budget.
+ * Bounds the heap that the log entries and the unwritten history of one loop's replicas take. Each shard loop has an
+ * equal part of the node's budget.
  */
 final class LogMemoryBudget {
     /** The fraction of the heap for applied entries that leaders keep because a follower lags. */
@@ -15,16 +15,20 @@ final class LogMemoryBudget {
     /** The fraction of the heap for replayed entries that wait until the loops start. */
     private static final int REPLAY_DIVISOR = 4;
 
+    /** The fraction of the heap for history blocks that wait for the disk, beyond the tails. */
+    private static final int UNWRITTEN_DIVISOR = 16;
+
     private final List<Replica> replicas;
     private final long minRetainedBytes;
     private final long maxExcessBytes;
+    private final long maxUnwrittenBytes;
     private long remainingReplayBytes;
 
-    LogMemoryBudget(NodeSettings settings, List<Replica> replicas) {
+    LogMemoryBudget(NodeSettings settings, RaftSettings raftSettings, List<Replica> replicas) {
         long loopHeapBytes = settings.heapBytes() / settings.bufferScale() / settings.shardLoopCount();
         this.replicas = replicas;
-        minRetainedBytes =
-                RaftSettings.DEFAULTS.divideSizes(settings.bufferScale()).retainedBytes();
+        minRetainedBytes = raftSettings.retainedBytes();
+        maxUnwrittenBytes = loopHeapBytes / UNWRITTEN_DIVISOR;
         maxExcessBytes = loopHeapBytes / RETENTION_DIVISOR;
         remainingReplayBytes = loopHeapBytes / REPLAY_DIVISOR;
     }
@@ -49,6 +53,17 @@ final class LogMemoryBudget {
                 replica.getRaftGroup()
                         .trimRetainedEntries((int) (minRetainedBytes + keptShare * getExcessBytes(replica)));
             }
+        }
+    }
+
+    /** Stops the replicas whose unwritten history exceeds its tail, while all of that exceeds the budget. */
+    void limitUnwrittenHistory() {
+        long totalBytes = 0;
+        for (Replica replica : replicas) {
+            totalBytes += replica.getHistory().getExcessTailBytes();
+        }
+        for (Replica replica : replicas) {
+            replica.getHistory().setTailGrowthAllowed(totalBytes <= maxUnwrittenBytes);
         }
     }
 

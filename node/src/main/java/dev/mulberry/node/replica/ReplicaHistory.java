@@ -68,7 +68,7 @@ final class ReplicaHistory {
         this.replica = replica;
         this.fileSystem = host.getStorage().getFileSystem();
         this.executor = host.getHistoryExecutor();
-        this.settings = host.getNodeContext().getSettings().createHistorySettings();
+        this.settings = host.getNodeContext().getHeapBudget().createHistorySettings();
         this.archive = host.getArchive();
         this.hasRetention =
                 !host.getNodeContext().getSettings().historyRetention().isZero();

@@ -95,12 +95,12 @@ public final class ReplicaHost implements Loop {
         this.loop = loop;
         this.storage = storage;
         this.statuses = statuses;
-        this.raftSettings = RaftSettings.DEFAULTS.divideSizes(node.getSettings().bufferScale());
+        this.raftSettings = node.getHeapBudget().createRaftSettings();
         this.pipeline = new Pipeline(replicas, node, loop);
         this.backgroundScheduler = new BackgroundScheduler(loop.getTimeSource());
         this.archive = new HistoryArchive(storage.getFileSystem(), loop.getArchiveExecutor());
         this.historyExecutor = new ReplayExecutor(loop.getBackgroundExecutor());
-        this.memoryBudget = new LogMemoryBudget(node.getSettings(), replicas);
+        this.memoryBudget = new LogMemoryBudget(node.getSettings(), raftSettings, replicas);
         storage.registerHost(this);
     }
 
@@ -293,6 +293,7 @@ public final class ReplicaHost implements Loop {
         boolean logProgresses = nowNanos - diskProgressNanos < DISK_HANG_TIMEOUT_NANOS;
         storageMonitor.checkStorage(logProgresses && getAppender().getFreeBytes() > 0, nowNanos);
         memoryBudget.limitRetainedEntries();
+        memoryBudget.limitUnwrittenHistory();
         // Raft gets the disk space separately, because a node that lacks only that can take over from a drained leader.
         nodeHealthy = logProgresses
                 && !node.getHealth().isWarmingUp()

@@ -16,6 +16,7 @@ public final class NodeContext {
     private final NodeSettings settings;
     private final ClockGuard clockGuard;
     private final EngineMemoryBudget engineMemory;
+    private final HeapBudget heapBudget;
     private final Counters counters = new Counters();
     private final Map<Integer, RateLimiter> rateLimitersByAccountId = new ConcurrentHashMap<>();
     private final RequestIdSlots requestIdSlots = new RequestIdSlots();
@@ -38,6 +39,7 @@ public final class NodeContext {
         this.settings = settings;
         this.clockGuard = clockGuard;
         this.engineMemory = new EngineMemoryBudget(settings.engineBytes(), topology.getShardCount());
+        this.heapBudget = new HeapBudget(settings, topology.getSiteCount(), topology.getShardCount());
         this.health = new NodeHealth(clockGuard, disk);
         this.siteState = new LocalSiteState(topology.getShardCount());
     }
@@ -72,6 +74,10 @@ public final class NodeContext {
 
     public EngineMemoryBudget getEngineMemory() {
         return engineMemory;
+    }
+
+    public HeapBudget getHeapBudget() {
+        return heapBudget;
     }
 
     public Counters getCounters() {

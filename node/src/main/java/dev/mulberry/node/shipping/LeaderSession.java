@@ -222,6 +222,7 @@ final class LeaderSession {
         for (Peer peer : peers) {
             peer.exporter.suspendSending();
         }
+        importer.close();
         if (snapshotJoin != null) {
             snapshotJoin.close();
         }

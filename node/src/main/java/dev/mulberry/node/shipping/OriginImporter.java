@@ -25,7 +25,10 @@ final class OriginImporter {
     /** Bounds the time that applying one command takes. */
     private static final int MAX_COMMAND_EVENTS = 64;
 
-    /** Bounds the proposed and unapplied events, which count towards the limit at which a shard refuses orders. */
+    /**
+     * Bounds the proposed and unapplied events, which count towards the limit at which a shard refuses orders. Half of
+     * the queue's guaranteed memory bounds them too.
+     */
     private static final int MAX_UNAPPLIED_EVENTS = 8192;
 
     /** A match is split here, beyond the {@link Matcher#MAX_FILLS_TO_MINIMUM} fills that reach its order's minimum. */
@@ -172,8 +175,12 @@ final class OriginImporter {
     private boolean consumeEvents(ReceivedBatch batch, long nowNanos) {
         long maxTimestamp = shard.getNodeContext().getClockGuard().getMaxImportTimestamp();
         long newestTimestamp = subscription.getSourceProgress().committedTimestamp();
+        int maxUnappliedEvents = Math.clamp(
+                shard.getNodeContext().getHeapBudget().getGuaranteedImportBytes() / 2 / queue.getMeanEventBytes(),
+                MAX_COMMAND_EVENTS,
+                MAX_UNAPPLIED_EVENTS);
         long maxIndex = Math.min(
-                getProposedIndex() + MAX_COMMAND_EVENTS, shard.getEngine().getLastIndex(origin) + MAX_UNAPPLIED_EVENTS);
+                getProposedIndex() + MAX_COMMAND_EVENTS, shard.getEngine().getLastIndex(origin) + maxUnappliedEvents);
         int startOffset = batch.getPosition();
         int endOffset = startOffset;
         long endIndex = 0;

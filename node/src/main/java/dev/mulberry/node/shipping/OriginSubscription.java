@@ -13,8 +13,8 @@ import org.agrona.DirectBuffer;
  *
  * <p>The log comes from its origin while that link works, and otherwise through the third site. The window is counted
  * from the last consumed event, so a receiver that imports slowly slows its sender and memory does not depend on the
- * backlog. Like a TCP receive window it grows with the rate of consumption. Every kind of loss is repaired in one way:
- * if the source has more and nothing arrives, the stream is restarted.
+ * backlog. Like a TCP receive window it grows with the rate of consumption, as far as its events fit the queue. Every
+ * kind of loss is repaired in one way: if the source has more and nothing arrives, the stream is restarted.
  */
 final class OriginSubscription {
     private static final long STALL_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -78,16 +78,21 @@ final class OriginSubscription {
         this.origin = origin;
         NodeContext node = shard.getNodeContext();
         minWindowEvents = node.getSettings().scaleSize(16_384, 128);
-        queue = new ImportQueue(minWindowEvents * MAX_WINDOW_GROWTH * QUEUE_BYTES_PER_EVENT);
+        queue = new ImportQueue(node.getHeapBudget(), minWindowEvents * MAX_WINDOW_GROWTH * QUEUE_BYTES_PER_EVENT);
         restartCounter = node.getCounters().getCounter("shipping_stream_restarts");
         relayedBatchCounter = node.getCounters().getCounter("shipping_relayed_batches");
         source = links.getLink(origin);
-        windowEvents = minWindowEvents;
+        windowEvents = getGuaranteedWindowEvents();
         checkedCommittedIndex = shard.getEngine().getLastIndex(origin);
     }
 
     ImportQueue getQueue() {
         return queue;
+    }
+
+    /** Returns the smallest window, which needs no borrowed memory. */
+    private int getGuaranteedWindowEvents() {
+        return Math.min(minWindowEvents, countFittingEvents(queue.getGuaranteedBytes()));
     }
 
     void onEventBatch(int sourceSite, EventBatchDecoder header, DirectBuffer events) {
@@ -101,7 +106,13 @@ final class OriginSubscription {
 
     /** Moves the window in steps of a quarter, so that the source reads whole blocks. Returns whether it moved. */
     boolean advanceWindow(long consumedIndex) {
-        if (consumedIndex + windowEvents - limitIndex < windowEvents / 4) {
+        if (queue.isOverflowing()) {
+            // The window was sized for smaller events or for more memory, so the rest of it would be dropped too.
+            boolean isOpen = limitIndex > queue.getReceivedIndex();
+            limitIndex = Math.min(limitIndex, queue.getReceivedIndex());
+            return isOpen;
+        }
+        if (consumedIndex + windowEvents - limitIndex < Math.max(1, windowEvents / 4)) {
             return false;
         }
         limitIndex = consumedIndex + windowEvents;
@@ -112,10 +123,12 @@ final class OriginSubscription {
     void checkProgress(long nowNanos) {
         long committedIndex = shard.getEngine().getLastIndex(origin);
         long intervalCount = 1 + source.getRoundTripNanos() / LeaderSession.HEARTBEAT_INTERVAL_NANOS;
+        int maxWindowEvents =
+                Math.min(minWindowEvents * MAX_WINDOW_GROWTH, countFittingEvents(queue.getCapacityBytes()));
         windowEvents = Math.clamp(
                 3 * intervalCount * (committedIndex - checkedCommittedIndex),
-                minWindowEvents,
-                minWindowEvents * MAX_WINDOW_GROWTH);
+                getGuaranteedWindowEvents(),
+                maxWindowEvents);
         checkedCommittedIndex = committedIndex;
 
         boolean hasProgressed = queue.getReceivedIndex() != checkedReceivedIndex;
@@ -168,6 +181,10 @@ final class OriginSubscription {
                 streamId,
                 receiverSite == source.getSite() ? getLimitIndex() : 0,
                 isDiverged());
+    }
+
+    private int countFittingEvents(int capacityBytes) {
+        return Math.max(1, capacityBytes / queue.getMeanEventBytes());
     }
 
     /** A site requests its own log only as a replacement, and then only what its predecessors wrote. */

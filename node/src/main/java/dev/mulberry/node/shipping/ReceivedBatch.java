@@ -9,7 +9,7 @@ import org.agrona.MutableDirectBuffer;
 
 /** A reusable copy of a received batch of events, with a cursor at the first event that has not been consumed. */
 final class ReceivedBatch {
-    private final MutableDirectBuffer events = new ExpandableArrayBuffer();
+    private MutableDirectBuffer events = new ExpandableArrayBuffer();
     private int sourceSite;
     private int sourceIncarnation;
     private long lastHash;
@@ -24,6 +24,10 @@ final class ReceivedBatch {
         nextIndex = header.firstIndex();
         position = 0;
         limit = eventBytes.capacity();
+        if (limit > events.capacity()) {
+            // Growth by a factor would take up to half as much again as the queue counts.
+            events = new ExpandableArrayBuffer(limit + limit / 8);
+        }
         events.putBytes(0, eventBytes, 0, limit);
         return this;
     }

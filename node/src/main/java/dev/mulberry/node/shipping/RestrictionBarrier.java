@@ -33,7 +33,9 @@ final class RestrictionBarrier {
     RestrictionBarrier(Shard shard, BiConsumer<EventBatchDecoder, DirectBuffer> receiver) {
         this.shard = shard;
         this.receiver = receiver;
-        capacityBytes = shard.getNodeContext().getSettings().scaleSize(512 << 10, 4096);
+        capacityBytes = Math.min(
+                shard.getNodeContext().getSettings().scaleSize(512 << 10, 4096),
+                shard.getNodeContext().getHeapBudget().getGuaranteedImportBytes() / 2);
     }
 
     void addBatch(EventBatchDecoder header, DirectBuffer events) {

@@ -121,6 +121,11 @@ final class ShardImporter {
         return hasMoved;
     }
 
+    /** Discards the received events, which returns their memory to the node. */
+    void close() {
+        Arrays.stream(importersByOrigin).forEach(OriginImporter::resetToCommitted);
+    }
+
     float getCatchUpSpeed() {
         return catchUp.getSpeed();
     }

@@ -7,6 +7,7 @@ import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.protocol.BookDecoder;
 import dev.mulberry.protocol.BookQueryEncoder;
+import dev.mulberry.protocol.ClientReference;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.InstrumentQueryEncoder;
 import dev.mulberry.protocol.MassCancelAcceptedDecoder;
@@ -15,6 +16,7 @@ import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.TimeInForce;
 import dev.mulberry.protocol.WithdrawRequestEncoder;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -50,6 +52,33 @@ class MemoryLimitTest {
         assertThat(clients.getFirst().closed).isFalse();
         assertThat(clients.getLast().details)
                 .containsExactly("this gateway loop is at its limit of 2048 connections, which follows from heap_mib");
+    }
+
+    @Test
+    void loopsOfASmallHeapShareItsLimits() {
+        NodeSettings manyLoops = new NodeSettings(1, 16, 1 << 20, 1, Duration.ZERO, false, 256 << 20, false);
+
+        assertThat(16 * ClientResource.COMMANDS.getLoopLimit(manyLoops))
+                .isLessThanOrEqualTo(ClientResource.COMMANDS.getLoopLimit(settings));
+        assertThat(ClientResource.BUFFERS.getLoopLimit(manyLoops))
+                .isEqualTo(ClientResource.BUFFERS.getAccountLimit(settings));
+    }
+
+    @Test
+    void ordersWithLongTextsReachTheAccountsLimitSooner() {
+        FakeVenue fullSizeVenue = new FakeVenue(1, 256 << 20, /* bufferScale= */ 1);
+        FakeClient trader = fullSizeVenue.connect("a1", "trader-1");
+        fullSizeVenue.getLeader(FakeVenue.SITE_A, 0).committing = false;
+        String text = "x".repeat(ClientReference.MAX_TEXT_BYTES);
+        long orderCount = ClientResource.COMMANDS.getAccountLimit(settings) / 4;
+
+        trader.sendTogether(() -> LongStream.rangeClosed(1, orderCount)
+                .forEach(id -> trader.sendOrder(
+                        id,
+                        order -> order.clientOrderId(text).clientAccount(text).parties(text))));
+        fullSizeVenue.runMillis(100);
+
+        assertThat(trader.reasons).hasSizeGreaterThan((int) orderCount / 3).containsOnly(Reason.OVERLOADED);
     }
 
     @Test

@@ -282,7 +282,7 @@ final class FakeShard extends InMemoryLeader {
         node = new NodeContext(
                 NodeId.of(site, nodeNumber),
                 ThreeSites.TOPOLOGY,
-                new NodeSettings(1, 1, 1 << 20, sites.bufferScale),
+                new NodeSettings(1, 1, 1 << 20, sites.bufferScale, Duration.ZERO, false, sites.heapBytes, false),
                 guard,
                 sites.referenceData);
         node.getSiteState().setSiteIncarnation(sites.incarnations[site]);

@@ -13,6 +13,7 @@ import dev.mulberry.node.reference.SecretHash;
 import dev.mulberry.node.reference.SiteState;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Secrets;
@@ -25,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** One shard at each of three sites, in virtual time that advances by a millisecond per step. */
 final class ThreeSites implements TimeSource {
@@ -47,6 +49,7 @@ final class ThreeSites implements TimeSource {
 
     final int[] incarnations = new int[3];
     final int bufferScale;
+    final long heapBytes;
     final RandomGenerator random;
     final FakeNetwork network;
     double busyShare;
@@ -64,6 +67,11 @@ final class ThreeSites implements TimeSource {
     private long lastRequestId;
 
     ThreeSites(long seed, int bufferScale) {
+        this(seed, bufferScale, NodeSettings.DEFAULT_HEAP_BYTES);
+    }
+
+    ThreeSites(long seed, int bufferScale, long heapBytes) {
+        this.heapBytes = heapBytes;
         this.bufferScale = bufferScale;
         random = new SplittableRandom(seed);
         network = new FakeNetwork(this, random);
@@ -164,6 +172,17 @@ final class ThreeSites implements TimeSource {
                 site,
                 commands.writeOrder(
                         TRADER, ++lastRequestId, INSTRUMENT, Side.BUY, TimeInForce.IOC, PRICE, quantity, 0, 250));
+    }
+
+    void sendBuyOrderWithTexts(int site, int textBytes) {
+        byte[] texts = new byte[3 * (1 + textBytes)];
+        Arrays.fill(texts, (byte) 'x');
+        for (int offset = 0; offset < texts.length; offset += 1 + textBytes) {
+            texts[offset] = (byte) textBytes;
+        }
+        int length =
+                commands.writeOrder(TRADER, ++lastRequestId, INSTRUMENT, Side.BUY, TimeInForce.IOC, PRICE, 1, 0, 250);
+        proposeCommand(site, commands.appendClientReference(length, new UnsafeBuffer(texts), 0, texts.length));
     }
 
     boolean isFillable(int site, long offerId) {

@@ -47,6 +47,19 @@ class LogMemoryScenarioTest extends Scenario {
     }
 
     @Test
+    void cachesOfManyShardsShareTheHeap() {
+        int shardCount = 16;
+        ClusterSettings settings = simulation.getCluster().getSettings().withShardCount(shardCount);
+        startCluster(new Simulation(settings, 1, null));
+        trader = connectTrader("a");
+        postOffer(connectDealer("a"), 300_000);
+
+        applyEntries(getNode("a1"), SCALED_HEAP_BYTES / 16);
+
+        assertThat(getRaftGroup("a1").getRetainedBytes()).isLessThan(SCALED_HEAP_BYTES / 8 / shardCount);
+    }
+
+    @Test
     void replayKeepsAFractionOfTheHeap() {
         applyEntries(getNode("a1"), SCALED_HEAP_BYTES);
         assertThat(getCounter("a1", "checkpoints")).isZero();

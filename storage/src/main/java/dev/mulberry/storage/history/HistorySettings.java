@@ -33,6 +33,10 @@ public record HistorySettings(
         return new HistorySettings(blockBytes, tailBlockCount, segmentBytes, verifiedBytes, newPacker, newCompress);
     }
 
+    public HistorySettings withTail(int newBlockBytes, int newTailBlockCount) {
+        return new HistorySettings(newBlockBytes, newTailBlockCount, segmentBytes, verifiedBytes, packer, compress);
+    }
+
     /** Returns these settings with blocks and segments {@code divisor} times smaller. */
     public HistorySettings scaleDown(int divisor) {
         return new HistorySettings(

@@ -374,6 +374,11 @@ public final class OriginLog {
         return unwrittenBlockCount >= MAX_UNWRITTEN_BLOCK_COUNT;
     }
 
+    /** Returns the size of the blocks by which the tail has grown because they wait for the disk. */
+    long getExcessTailBytes() {
+        return (long) Math.max(0, unwrittenBlockCount + 1 - settings.tailBlockCount()) * settings.blockBytes();
+    }
+
     void sync(Runnable callback) {
         sealBlock();
         executor.execute(storedLog::syncForSnapshot, callback);
@@ -431,9 +436,9 @@ public final class OriginLog {
     }
 
     private void addUnwrittenBlocks(int count) {
-        boolean wasBacklogged = isBacklogged();
+        boolean hadExcess = getExcessTailBytes() > 0;
         unwrittenBlockCount += count;
-        if (isBacklogged() != wasBacklogged) {
+        if (hadExcess || getExcessTailBytes() > 0) {
             backlogListener.run();
         }
     }

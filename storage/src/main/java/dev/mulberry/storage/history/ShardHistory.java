@@ -19,6 +19,8 @@ public final class ShardHistory {
     /** Raft asks for this with every entry, so the logs report their changes. */
     private boolean backlogged;
 
+    private boolean isTailGrowthAllowed = true;
+
     private ShardHistory(int originCount) {
         logs = new OriginLog[originCount];
     }
@@ -84,6 +86,23 @@ public final class ShardHistory {
         return backlogged;
     }
 
+    /** Returns the memory beyond the tails' size that blocks take while they wait for the disk. */
+    public long getExcessTailBytes() {
+        long excessBytes = 0;
+        for (OriginLog log : logs) {
+            excessBytes += log.getExcessTailBytes();
+        }
+        return excessBytes;
+    }
+
+    /** While growth is not allowed, any {@linkplain #getExcessTailBytes excess} makes the history backlogged. */
+    public void setTailGrowthAllowed(boolean allowed) {
+        if (isTailGrowthAllowed != allowed) {
+            isTailGrowthAllowed = allowed;
+            updateBacklog();
+        }
+    }
+
     /** Returns whether a log has a gap, or a repair that is not durable yet. */
     public boolean hasGaps() {
         for (OriginLog log : logs) {
@@ -133,6 +152,7 @@ public final class ShardHistory {
     }
 
     private void updateBacklog() {
-        backlogged = Arrays.stream(logs).anyMatch(OriginLog::isBacklogged);
+        backlogged = Arrays.stream(logs).anyMatch(OriginLog::isBacklogged)
+                || (!isTailGrowthAllowed && getExcessTailBytes() > 0);
     }
 }

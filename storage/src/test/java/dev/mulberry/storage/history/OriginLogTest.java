@@ -100,6 +100,19 @@ class OriginLogTest {
     }
 
     @Test
+    void unwrittenBlocksBeyondTheTailAreABacklogWhileItMayNotGrow() {
+        run.appendThrough(300);
+        assertThat(run.history.getExcessTailBytes()).isPositive();
+        assertThat(run.history.isBacklogged()).isFalse();
+
+        run.history.setTailGrowthAllowed(false);
+        assertThat(run.history.isBacklogged()).isTrue();
+
+        run.executor.runPendingTasks();
+        assertThat(run.history.isBacklogged()).isFalse();
+    }
+
+    @Test
     void recentRangeHoldsConsecutiveEventsUpToBothLimits() {
         run.appendThrough(200);
         Random random = new Random(3);
