@@ -22,14 +22,14 @@ import java.util.concurrent.ExecutionException;
 
 /**
  * Places one buy order at most once, and books each fill once, however often the process is killed and started again at
- * the same site. Arguments: HOST PORT CA_FILE ACCOUNT SYMBOL PRICE QUANTITY STATE_FILE. The account's secret is read
+ * any site. Arguments: HOST PORT CA_FILE ACCOUNT SYMBOL PRICE QUANTITY STATE_FILE. The account's secret is read
  * from MULBERRY_SECRET.
  *
  * <p>The state file stands for the application's database, and each write of it for one transaction. It survives a
  * killed process, but is not synced. A real application also books {@code onFillBusted} and {@code onHistoryLost}.
  */
 public final class BuyWithRecovery implements SessionListener {
-    private record State(long requestId, long bookedQuantity, ResumeToken token) {}
+    private record State(long requestId, int site, long bookedQuantity, ResumeToken token) {}
 
     private final Path stateFile;
     /** The sum of the account's fills since the first run. Only the session's event loop changes it. */
@@ -45,7 +45,7 @@ public final class BuyWithRecovery implements SessionListener {
                 List.of(InetSocketAddress.createUnresolved(arguments[0], Integer.parseInt(arguments[1])));
         Path stateFile = Path.of(arguments[7]);
         boolean isRestart = Files.exists(stateFile);
-        State state = isRestart ? readState(stateFile) : new State(0, 0, ResumeToken.PRESENT);
+        State state = isRestart ? readState(stateFile) : new State(0, 0, 0, ResumeToken.PRESENT);
         SessionOptions options = SessionOptions.of(arguments[3], System.getenv("MULBERRY_SECRET"))
                 .withResumeToken(state.token());
         BuyWithRecovery application = new BuyWithRecovery(stateFile, state.bookedQuantity());
@@ -54,13 +54,14 @@ public final class BuyWithRecovery implements SessionListener {
             Session session = client.connect(site, options, application).join();
             Instrument bond = session.findInstrument(arguments[4]).join();
             long requestId = isRestart ? state.requestId() : session.nextRequestId();
+            int firstSite = isRestart ? state.site() : session.getLogon().getSite();
             Order order = Order.buy(requestId, bond, Prices.parse(arguments[5]), Long.parseLong(arguments[6]));
 
-            // The id is stored before the order is sent, so that a restart repeats it and places no second order.
-            application.saveState(session, requestId);
-            RequestHandle handle = isRestart ? session.resend(order) : session.submit(order);
+            // The id and the site are stored before the order is sent, so that a restart repeats it and places no second order.
+            application.saveState(session, requestId, firstSite);
+            RequestHandle handle = isRestart ? session.resend(order, firstSite) : session.submit(order);
             long filledQuantity = awaitFilledQuantity(session, order, handle);
-            State savedState = application.saveState(session, requestId);
+            State savedState = application.saveState(session, requestId, firstSite);
             System.out.println("filled " + filledQuantity + ", booked " + savedState.bookedQuantity());
         }
     }
@@ -88,21 +89,25 @@ public final class BuyWithRecovery implements SessionListener {
         }
     }
 
-    private State saveState(Session session, long requestId)
+    private State saveState(Session session, long requestId, int firstSite)
             throws ExecutionException, InterruptedException, IOException {
         // Reading both values on the event loop makes the token cover exactly the booked fills.
         State state = session.getExecutor()
                 .submit(() -> new State(
-                        requestId, bookedQuantity, session.getResumeToken().join()))
+                        requestId, firstSite, bookedQuantity, session.getResumeToken().join()))
                 .get();
         Path temporaryFile = Path.of(stateFile + ".tmp");
-        Files.writeString(temporaryFile, state.requestId() + " " + state.bookedQuantity() + " " + state.token());
+        Files.writeString(temporaryFile, requestId + " " + firstSite + " " + state.bookedQuantity() + " " + state.token());
         Files.move(temporaryFile, stateFile, StandardCopyOption.ATOMIC_MOVE);
         return state;
     }
 
     private static State readState(Path stateFile) throws IOException {
         String[] fields = Files.readString(stateFile).split(" ");
-        return new State(Long.parseLong(fields[0]), Long.parseLong(fields[1]), ResumeToken.parse(fields[2]));
+        return new State(
+                Long.parseLong(fields[0]),
+                Integer.parseInt(fields[1]),
+                Long.parseLong(fields[2]),
+                ResumeToken.parse(fields[3]));
     }
 }

@@ -12,6 +12,9 @@ where it has run behind a partition or waits in a paused node's socket. Site b s
 | Resolve it, and start it under a new id if it never ran | A second crash repeats that, under a third id |
 | **Start it only at a site that is known to be the first, and otherwise resolve it** | Chosen. It is exact in all three cases |
 
-The site is known if the application states it as `first_site`, if this session sent the first copy, or if the cluster has one site. A site that has logged the id only repeats its answer, so it needs no such proof.
+The site is known if the application states it, if this session sent the first copy, or if the cluster has one site. A site that has logged the id only repeats its answer, so it needs no such proof.
+
+The first fix covered only the JSON session, because the Java manual said "at the same site". A tester then traded twice with `resend` after a move. A site in the resume token would have spared Java programs
+the new argument, but a program can move, send and die before it stores its next token.
 
 Refusing the other resends with `OUTCOME_UNKNOWN` would be as safe, but a program that only ever resends would never get an answer.

@@ -3,6 +3,7 @@ package dev.mulberry.client;
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Outcome;
+import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.protocol.Reason;
@@ -102,6 +103,25 @@ public final class RequestHandle {
         firstAnswer.complete(result);
         outcome.complete(result);
         completeIfConfirmed();
+    }
+
+    void completeRefusal(Reason reason, String detail) {
+        if (reason == Reason.OUTCOME_UNKNOWN) {
+            failOutcome(new MulberryException(reason, detail));
+        } else {
+            completeOutcome(ReportType.REJECTED, reason, detail);
+        }
+    }
+
+    /** Takes the reports of a request that ran, and whose cancel is final. Every site then has its fills. */
+    void completeFromHistory(List<Report> history) {
+        history.stream().filter(report -> report.type() != ReportType.REJECTED).forEach(reports::add);
+        Report last = reports.get(reports.size() - 1);
+        if (request instanceof Post || (!last.terminal() && last.type() != ReportType.AMEND_PENDING)) {
+            completeOutcome(ReportType.CANCELLED, Reason.NONE, "");
+        } else {
+            completeOutcome(last.type(), last.reason(), "");
+        }
     }
 
     void onFillConfirmed() {

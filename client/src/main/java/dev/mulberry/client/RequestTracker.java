@@ -16,7 +16,9 @@ import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -31,11 +33,20 @@ import org.jspecify.annotations.Nullable;
  * one. Confined to the event loop, except for {@link #getLogon} and {@link #getRequestIds}.
  */
 final class RequestTracker implements SessionListener {
+    static final int UNKNOWN_SITE = -1;
+
+    private static final int MAX_REFUSAL_COUNT = 65_536;
+
     private record UnconfirmedFill(long position, RequestHandle handle) {}
 
     private final SessionListener delegate;
     private final SmallLongMap<RequestHandle> handlesById = new SmallLongMap<>();
     private final SmallLongMap<Queue<UnconfirmedFill>> fillsByLog = new SmallLongMap<>();
+
+    /** The site of each of the latest requests that ended without a report, oldest first. */
+    private final Map<Long, Integer> refusalSitesById = new LinkedHashMap<>();
+
+    private int currentSite = UNKNOWN_SITE;
     private CompletableFuture<LogonDetails> nextLogon = new CompletableFuture<>();
     private LongPredicate foreignReportFilter = requestId -> false;
     private volatile @Nullable LogonDetails logon;
@@ -80,8 +91,30 @@ final class RequestTracker implements SessionListener {
         return existing == null;
     }
 
+    /** Returns {@link #UNKNOWN_SITE} between a move and its logon. */
+    int getCurrentSite() {
+        return currentSite;
+    }
+
+    int findRefusalSite(Request request) {
+        return refusalSitesById.getOrDefault(request.requestId(), UNKNOWN_SITE);
+    }
+
+    void onSiteChanged() {
+        currentSite = UNKNOWN_SITE;
+        abandonRequests(
+                request -> !request.isCancel(),
+                new MulberryException(Reason.OUTCOME_UNKNOWN, "the session moved to another site"));
+    }
+
+    /** Ends a request that is not tracked. */
+    void rejectRequest(RequestHandle handle, Reason reason, String detail) {
+        handle.completeRefusal(reason, detail);
+        delegate.onRejected(handle.getRequest(), reason, detail);
+    }
+
     /** Fails the open requests that {@code filter} selects, because their final reports may never arrive. */
-    void abandonRequests(Predicate<Request> filter, MulberryException cause) {
+    private void abandonRequests(Predicate<Request> filter, MulberryException cause) {
         for (RequestHandle handle : handlesById.listValues()) {
             if (filter.test(handle.getRequest())) {
                 handlesById.remove(handle.getRequest().requestId());
@@ -123,10 +156,14 @@ final class RequestTracker implements SessionListener {
     @Override
     public void onRejected(Request request, Reason reason, String detail) {
         RequestHandle handle = removeHandle(request);
-        if (handle != null && reason == Reason.OUTCOME_UNKNOWN) {
-            handle.failOutcome(new MulberryException(reason, detail));
-        } else if (handle != null) {
-            handle.completeOutcome(ReportType.REJECTED, reason, detail);
+        // An overload can refuse any number of the requests of Session.send, which allocates nothing.
+        if ((handle != null || reason == Reason.OUTCOME_UNKNOWN)
+                && refusalSitesById.putIfAbsent(request.requestId(), currentSite) == null
+                && refusalSitesById.size() > MAX_REFUSAL_COUNT) {
+            refusalSitesById.remove(refusalSitesById.keySet().iterator().next());
+        }
+        if (handle != null) {
+            handle.completeRefusal(reason, detail);
         }
         delegate.onRejected(request, reason, detail);
     }
@@ -188,6 +225,7 @@ final class RequestTracker implements SessionListener {
     public void onConnected(LogonDetails newLogon) {
         requestIds = RequestIds.getForAccount(newLogon);
         logon = newLogon;
+        currentSite = newLogon.getSite();
         CompletableFuture<LogonDetails> completed = nextLogon;
         nextLogon = new CompletableFuture<>();
         delegate.onConnected(newLogon);

@@ -31,12 +31,12 @@ import dev.mulberry.client.session.Prefetcher;
 import dev.mulberry.client.session.Queries;
 import dev.mulberry.client.session.Query;
 import dev.mulberry.client.session.ReferenceClock;
-import dev.mulberry.client.session.RequestIdQuery;
 import dev.mulberry.client.session.ResumeToken;
 import dev.mulberry.client.session.SessionCore;
 import dev.mulberry.client.session.TargetResolver;
 import dev.mulberry.client.session.UnsentIds;
 import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.RawLogPage;
 import dev.mulberry.protocol.Reason;
 import java.net.InetSocketAddress;
@@ -136,18 +136,29 @@ public final class Session implements AutoCloseable {
     }
 
     /**
-     * Like {@link #submit}, for a request that any process may have sent before. The earlier copy can still be in
-     * transit, so a refusal that is not logged, such as {@code OVERLOADED}, ends it as {@code OUTCOME_UNKNOWN}.
+     * Like {@link #submit}, for a request that any process may have sent before, to any site. It never runs twice. A
+     * posting, amend or order that this session has not sent to its site, and that site has not logged, is resolved as
+     * by {@link #cancelAndResolve}: its outcome is what it did elsewhere, or a rejection if it never ran.
+     *
+     * <p>The earlier copy can still be in transit, so a refusal that is not logged, such as {@code OVERLOADED}, ends it
+     * as {@code OUTCOME_UNKNOWN}.
      */
     public RequestHandle resend(Request request) {
+        return startResend(request, RequestTracker.UNKNOWN_SITE);
+    }
+
+    /**
+     * Like {@link #resend(Request)}, but starts a request that never arrived if the session is at {@code firstSite}.
+     *
+     * @param firstSite the {@link LogonDetails#getSite} of the session that may have sent the first copy
+     */
+    public RequestHandle resend(Request request, int firstSite) {
+        return startResend(request, Objects.checkIndex(firstSite, Protocol.MAX_SITE_COUNT));
+    }
+
+    private RequestHandle startResend(Request request, int firstSite) {
         RequestHandle handle = new RequestHandle(request);
-        driver.enqueueTask(() -> {
-            if (tracker.trackRequest(handle)) {
-                driver.getCore().resendRequest(request);
-            } else {
-                driver.getCore().markAsResend(request);
-            }
-        });
+        driver.enqueueTask(() -> new Resender(this, driver, tracker).startResend(handle, firstSite));
         return handle;
     }
 
@@ -286,14 +297,6 @@ public final class Session implements AutoCloseable {
      */
     public CompletableFuture<List<Report>> getRequestStatus(Instrument instrument, long requestId) {
         return sendQuery(Queries.readRequestStatus(instrument, requestId));
-    }
-
-    /**
-     * Reads whether this site has logged a request with {@code requestId}, or no longer remembers ids that old. If so,
-     * a resend cannot start it here. It reads no history, and says nothing of the other sites.
-     */
-    public CompletableFuture<Boolean> isRequestIdUsed(Instrument instrument, long requestId) {
-        return sendQuery(new RequestIdQuery(instrument.id(), requestId)).thenApply(RequestIdQuery.Status::mayHaveRun);
     }
 
     /**
@@ -443,9 +446,7 @@ public final class Session implements AutoCloseable {
         CompletableFuture<LogonDetails> logon = new CompletableFuture<>();
         driver.enqueueTask(() -> {
             driver.getCore().moveToSite(connector, policy);
-            tracker.abandonRequests(
-                    request -> !request.isCancel(),
-                    new MulberryException(Reason.OUTCOME_UNKNOWN, "the session moved to another site"));
+            tracker.onSiteChanged();
             RequestTracker.forwardResult(tracker.awaitLogon(), logon);
         });
         return logon;

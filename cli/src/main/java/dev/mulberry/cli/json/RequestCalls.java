@@ -38,19 +38,12 @@ final class RequestCalls {
         CONFIRMATION
     }
 
-    /** The future of each stage of one request. */
-    private interface Progress {
-        CompletableFuture<Outcome> getFuture(Stage stage);
-    }
-
     private final Session session;
     private final RequestQueue queue;
-    private final Resends resends;
 
     RequestCalls(Session session, RequestQueue queue) {
         this.session = session;
         this.queue = queue;
-        resends = new Resends(session);
     }
 
     /** Returns the members {@code request_id}, and {@code result} or {@code error}. */
@@ -73,13 +66,11 @@ final class RequestCalls {
         Stage stage = call.getChoice("wait", List.of(Stage.values()), Stage.OUTCOME);
         int timeoutMillis = call.getInt("timeout_ms", DEFAULT_TIMEOUT_MILLIS);
         long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
-        String firstSite = isResend ? getFirstSite(call) : "";
+        Function<Request, RequestHandle> sender = isResend ? parseResend(call) : session::submit;
         long requestId = getRequestId(call);
         CompletableFuture<Request> release = enqueueRequest(method, call, requestId, timeoutMillis);
-        CompletableFuture<Progress> start = release.thenCompose(request -> isResend
-                ? resendRequest(request, firstSite)
-                : CompletableFuture.completedFuture(submitRequest(request)));
-        CompletableFuture<Outcome> stageEnd = start.thenCompose(progress -> awaitStage(progress, stage));
+        CompletableFuture<RequestHandle> start = release.thenApply(sender);
+        CompletableFuture<Outcome> stageEnd = start.thenCompose(handle -> awaitStage(handle, stage));
         // The queue decides whether a posting, amend or order is sent in time. A cancel outlasts its call's timeout.
         CompletableFuture<?> timeoutStart =
                 method.endsWith("cancel") ? CompletableFuture.completedFuture(null) : release;
@@ -93,38 +84,29 @@ final class RequestCalls {
                         return answer.set("error", Results.describeError(failure));
                     }
                     return List.of(Stage.values()).reversed().stream()
-                            .filter(reached ->
-                                    hasResult(start) && hasResult(start.join().getFuture(reached)))
+                            .filter(reached -> hasResult(start) && hasResult(selectFuture(start.join(), reached)))
                             .findFirst()
                             .<ObjectNode>map(reached -> answer.set(
                                     "result",
                                     describeOutcome(
-                                            start.join().getFuture(reached).join(), reached)))
+                                            selectFuture(start.join(), reached).join(), reached)))
                             .orElseGet(() -> answer.set("error", describeTimeout(timeoutMillis)));
                 }));
     }
 
-    private Progress submitRequest(Request request) {
-        resends.recordSentRequest(request);
-        return getProgress(session.submit(request));
-    }
-
-    private CompletableFuture<Progress> resendRequest(Request request, String firstSite) {
-        return resends.maySendCopy(request, firstSite).thenApply(maySend -> {
-            if (maySend) {
-                return getProgress(session.resend(request));
-            }
-            // The cancel is final once every site has it, and so has the fills that precede it.
-            CompletableFuture<Outcome> outcome = resends.resolveRequest(request);
-            return _ -> outcome;
-        });
+    private Function<Request, RequestHandle> parseResend(Call call) {
+        if (!call.hasMember("first_site")) {
+            return session::resend;
+        }
+        int firstSite = NodeId.parseSiteName(call.getText("first_site").toLowerCase(Locale.ROOT));
+        return request -> session.resend(request, firstSite);
     }
 
     /** In a cluster of one site, the confirmation fails at the first fill, which changes no outcome. */
-    private CompletableFuture<Outcome> awaitStage(Progress progress, Stage stage) {
+    private CompletableFuture<Outcome> awaitStage(RequestHandle handle, Stage stage) {
         return stage == Stage.CONFIRMATION && session.getLogon().siteCount() == 1
-                ? progress.getFuture(stage).exceptionallyCompose(_ -> progress.getFuture(Stage.OUTCOME))
-                : progress.getFuture(stage);
+                ? handle.getConfirmation().exceptionallyCompose(_ -> handle.getOutcome())
+                : selectFuture(handle, stage);
     }
 
     /** Settles a request whose outcome is unknown. */
@@ -222,13 +204,6 @@ final class RequestCalls {
         return call.hasMember("request_id") ? call.getLong("request_id") : session.nextRequestId();
     }
 
-    private static String getFirstSite(Call call) {
-        return call.hasMember("first_site")
-                ? Protocol.formatSite(
-                        NodeId.parseSiteName(call.getText("first_site").toLowerCase(Locale.ROOT)))
-                : "";
-    }
-
     private static ObjectNode createAnswer(long requestId) {
         return Results.createObject().put("request_id", requestId);
     }
@@ -251,8 +226,8 @@ final class RequestCalls {
         return value;
     }
 
-    private static Progress getProgress(RequestHandle handle) {
-        return stage -> switch (stage) {
+    private static CompletableFuture<Outcome> selectFuture(RequestHandle handle, Stage stage) {
+        return switch (stage) {
             case ANSWER -> handle.getFirstAnswer();
             case OUTCOME -> handle.getOutcome();
             case CONFIRMATION -> handle.getConfirmation();

@@ -51,7 +51,8 @@ abstract class RequestCommand extends SessionCommand {
     @Option(
             names = "--request-id",
             paramLabel = "ID",
-            description = "Repeating an id repeats the answer, not the effect. Default: the time in microseconds.")
+            description =
+                    "Repeating an id at its site repeats the answer, not the effect. Default: the time in microseconds.")
     private @Nullable Long requestId;
 
     @Option(
@@ -71,7 +72,11 @@ abstract class RequestCommand extends SessionCommand {
         }
         Instrument instrument = session.findInstrument(symbol).join();
         Request request = createRequest(requestId != null ? requestId : session.nextRequestId(), instrument);
-        RequestHandle handle = requestId != null ? session.resend(request) : session.submit(request);
+        if (requestId != null && !request.isCancel() && session.getLogon().siteCount() > 1) {
+            requireNoRunAtAnotherSite(session, instrument, requestId);
+        }
+        RequestHandle handle =
+                requestId != null ? session.resend(request, session.getLogon().getSite()) : session.submit(request);
         addTimeout(handle.getFirstAnswer())
                 .exceptionally(failure -> {
                     throw new IllegalStateException(
@@ -154,6 +159,24 @@ abstract class RequestCommand extends SessionCommand {
                             + " s: it is accepted at this site and becomes final when the other sites answer. To stop an unreachable site, repeat it there with --site");
         }
         return ExitCode.OK;
+    }
+
+    /** Catches a repeat with a wrong {@code --site}. The id may be new, so a search that fails refuses nothing. */
+    private void requireNoRunAtAnotherSite(Session session, Instrument instrument, long id) {
+        List<Report> reports = session.getRequestStatus(instrument, id)
+                .completeOnTimeout(List.of(), Math.max(waitSeconds, MIN_ANSWER_TIMEOUT_SECONDS), TimeUnit.SECONDS)
+                .exceptionally(_ -> List.of())
+                .join();
+        int site = session.getLogon().getSite();
+        int firstSite = reports.stream()
+                .filter(report -> report.requestId() == id && report.type() != ReportType.REJECTED)
+                .map(report -> report.eventId().origin())
+                .findFirst()
+                .orElse(site);
+        if (firstSite != site) {
+            throw new IllegalArgumentException("request " + id + " has run at site " + Protocol.formatSite(firstSite)
+                    + "; repeat the command with that --site, or cancel the id at any site");
+        }
     }
 
     private CompletableFuture<Outcome> addTimeout(CompletableFuture<Outcome> answer) {

@@ -1,6 +1,7 @@
 package dev.mulberry.client.session;
 
 import dev.mulberry.client.model.MassCancel;
+import dev.mulberry.client.model.Request;
 import dev.mulberry.client.session.AcceptedMassCancels.Acceptance;
 import dev.mulberry.client.session.PendingRequest.IdSource;
 import dev.mulberry.protocol.ExecutionReportDecoder;
@@ -104,8 +105,8 @@ final class MassCancelSender {
     }
 
     /** Records a request that the application may have sent before. */
-    void addResentRequest(PendingRequest pending) {
-        resentRequests.addOvertakenRequest(pending.request);
+    void addResentRequest(Request request) {
+        resentRequests.addOvertakenRequest(request);
     }
 
     /** Records the acceptance of a mass cancel in an earlier session, and returns its repeat. */

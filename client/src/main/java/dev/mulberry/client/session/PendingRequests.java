@@ -169,9 +169,18 @@ final class PendingRequests {
         if (idSource == IdSource.RESENT
                 || (idSource == IdSource.GENERATED
                         && resendDetector.mayBeFromEarlierSession(request.requestId(), nowNanos))) {
-            massCancels.addResentRequest(pending);
+            addUncertainRequest(request);
         }
         startRequest(pending, writer);
+    }
+
+    void addUncertainRequest(Request request) {
+        massCancels.addResentRequest(request);
+    }
+
+    boolean isPending(Request request) {
+        PendingRequest pending = table.findRequest(request.requestId());
+        return request.equals(pending != null ? pending.request : refusals.findRequest(request.requestId()));
     }
 
     /** Records that any process may have sent {@code request}, if this session has yet to report its end. */

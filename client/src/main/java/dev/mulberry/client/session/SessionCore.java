@@ -203,6 +203,20 @@ public final class SessionCore {
         requests.markAsResend(request);
     }
 
+    /** Has the next mass cancel name {@code request}, of which any process may have a copy in transit. */
+    public void addUncertainRequest(Request request) {
+        requests.addUncertainRequest(request);
+    }
+
+    /** Returns whether this session has taken {@code request}, and has yet to report its first answer. */
+    public boolean isPending(Request request) {
+        return requests.isPending(request);
+    }
+
+    public Duration getRequestTimeout() {
+        return options.getRequestTimeout();
+    }
+
     private void submitRequest(Request request, long ageNanos, boolean isResend) {
         long nowNanos = nanoClock.getAsLong();
         if (closed) {
