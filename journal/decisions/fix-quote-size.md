@@ -31,7 +31,7 @@ reported unreachable, it measures the live sides in advance, so that a resting o
 
 **Wrong guesses.** The first design acted only on that report. But it comes 1 s after the partition, and a dealer who quotes every second has replaced every side by then, so the onset
 is the main case. The second summed the replaced postings, so three quotes in that second would have withheld the whole size. A site applies a cancel before the posting that follows it, so the
-maximum for each site suffices.
+maximum for each site seemed to suffice. That was [wrong too](../bugs/fix/fix-quote-size-on-slow-link.md): it bounds one instant, and the site can fill each side in turn.
 
 ## Cost
 

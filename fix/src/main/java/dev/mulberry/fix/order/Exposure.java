@@ -47,6 +47,10 @@ final class Exposure {
         return new Exposure(merged);
     }
 
+    long sumQuantity() {
+        return Arrays.stream(quantities).sum();
+    }
+
     long getQuantity(int index) {
         return quantities[index];
     }

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 
 /**
  * The exposures of the replaced postings of one instrument and side. A site applies a side's cancel before the posting
- * that replaces it, so it can fill only one of them, and the total is the sum of each site's maximum.
+ * that replaces it, so at any instant it holds only one of them. But it can fill each in turn as they arrive.
  */
 final class ExposureSet {
     private final Map<Long, Exposure> exposuresById = new HashMap<>();
@@ -19,6 +19,8 @@ final class ExposureSet {
                     TreeMap::new)
             .limit(Exposure.INDEX_COUNT)
             .toList();
+
+    private long totalQuantity;
 
     /** A second measurement of a posting can only raise its exposure. */
     void addExposure(long orderId, Exposure exposure) {
@@ -39,13 +41,20 @@ final class ExposureSet {
         return exposuresById.isEmpty();
     }
 
-    long sumQuantity() {
+    /** Returns what the sites can fill over time. */
+    long getTotalQuantity() {
+        return totalQuantity;
+    }
+
+    /** Returns what the sites can hold at one instant: the sum of each site's maximum. */
+    long computePeakQuantity() {
         return isEmpty()
                 ? 0
                 : postingCounts.stream().mapToLong(NavigableMap::lastKey).sum();
     }
 
     private void adjustCounts(Exposure exposure, int increment) {
+        totalQuantity += increment * exposure.sumQuantity();
         for (int index = 0; index < Exposure.INDEX_COUNT; index++) {
             long quantity = exposure.getQuantity(index);
             postingCounts.get(index).merge(quantity, increment, Integer::sum);

@@ -92,7 +92,7 @@ public final class OrderStore implements RestoreGuard.RequestLog {
         findOpenRequest(requestId).ifPresent(request -> writeRequest(new RequestRow(request, /* open= */ false)));
     }
 
-    /** Closes {@code request}, and keeps its answer for a repeat of its ClOrdID. */
+    /** Closes {@code request}, and keeps its answer for a repeat of its ClOrdID, or for its quote. */
     void saveRefusal(FixRequest request, RequestRefusal refusal) {
         addRequest(request.withRefusal(refusal));
         closeRequest(request.id());

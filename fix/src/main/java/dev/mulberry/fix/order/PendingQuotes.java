@@ -104,12 +104,40 @@ final class PendingQuotes {
                 .orElse(order);
     }
 
-    void onFill(FixOrder order) {
-        if (order.quote() != null) {
-            findEntry(order.id(), Math.max(order.id(), order.quote().appliedRepriceId()))
-                    .ifPresent(pending -> saveEntry(pending, pending.getEntry().withTrade()));
-            onOrderChanged(order.id());
+    /**
+     * Records which unanswered entries a fill at {@code price} may belong to, and returns {@code order} as that fill's
+     * report shows it. Another site fills at an entry's price until it has imported the next one.
+     */
+    FixOrder recordFill(FixOrder order, long price) {
+        FixOrder.QuoteSide quote = order.quote();
+        if (quote == null) {
+            return order;
         }
+        long currentId = Math.max(order.id(), quote.appliedRepriceId());
+        FixOrder reported = order;
+        for (PendingEntry pending : listPendingEntries(order.id())) {
+            FixRequest request = findUnrefusedRequest(pending.getEntry(), order).orElse(null);
+            if (request == null || request.id() > currentId) {
+                continue;
+            }
+            Terms terms = Objects.requireNonNull(request.terms());
+            if (request.id() == currentId || terms.price() == price) {
+                saveEntry(pending, pending.getEntry().withTrade());
+            }
+            if (terms.price() == price && order.terms().price() != price) {
+                reported = order.withReplacement(
+                                order.liveRequestId(),
+                                order.clOrdId(),
+                                order.terms()
+                                        .withPriceAndQuantity(
+                                                price, order.terms().quantity()))
+                        .withRepriceApplied(
+                                request.id(),
+                                pending.batch().getQuotes().quoteId(),
+                                pending.getEntry().entryId());
+            }
+        }
+        return reported;
     }
 
     /** Call after any change to the order or to one of its requests. */
@@ -133,6 +161,9 @@ final class PendingQuotes {
         }
         QuoteBatch.Entry entry = pending.getEntry();
         QuoteBatch.Rejection rejection = entry.rejection();
+        if (rejection != null) {
+            cancelRejectedSides(entry);
+        }
         if (!settled
                 || (rejection != null
                         ? canTrade(entry)
@@ -181,22 +212,39 @@ final class PendingQuotes {
         return wasLive || !order.canFill();
     }
 
-    /**
-     * Cancels the entry's sides, so that a rejected quote leaves its instrument unquoted, unless a later quote has
-     * repriced them.
-     */
     private void rejectEntry(PendingEntry pending, RequestRefusal refusal) {
-        QuoteBatch.Entry entry = pending.getEntry();
-        if (entry.rejection() != null) {
-            return;
+        if (pending.getEntry().rejection() == null) {
+            saveEntry(pending, pending.getEntry().withRejection(refusal));
+            cancelRejectedSides(pending.getEntry());
         }
-        saveEntry(pending, entry.withRejection(refusal));
+    }
+
+    /**
+     * Leaves the instrument unquoted. A side that a later quote reprices stays only if it never had this entry's price,
+     * because only a final cancel shows that no other site has filled at that.
+     */
+    private void cancelRejectedSides(QuoteBatch.Entry entry) {
         for (FixOrder order : listSides(entry)) {
-            if (order.isCurrentQuote()
-                    && !followsEntry(Objects.requireNonNull(order.quote()).sentRepriceId(), entry)) {
+            boolean isRepriced =
+                    followsEntry(Objects.requireNonNull(order.quote()).sentRepriceId(), entry);
+            boolean wasApplied = findUnrefusedRequest(entry, order)
+                    .filter(request -> orders.findOpenRequest(request.id()).isEmpty())
+                    .isPresent();
+            if (order.isCurrentQuote() && (!isRepriced || wasApplied)) {
                 venue.cancelOrder(orders.saveOrder(order.withQuoteRejected()));
             }
         }
+    }
+
+    /**
+     * Returns the posting or reprice that gives {@code side} the entry's terms, unless the venue refused the reprice.
+     */
+    private Optional<FixRequest> findUnrefusedRequest(QuoteBatch.Entry entry, FixOrder side) {
+        return listRequests(entry).stream()
+                .filter(request -> request.orderId() == side.id()
+                        && request.kind() != FixRequest.Kind.CANCEL
+                        && request.refusal() == null)
+                .findAny();
     }
 
     /**
@@ -213,7 +261,9 @@ final class PendingQuotes {
     private boolean canTrade(QuoteBatch.Entry entry) {
         return listSides(entry).stream()
                 .anyMatch(order -> order.canFill()
-                        && !followsEntry(Objects.requireNonNull(order.quote()).appliedRepriceId(), entry));
+                        && (findUnrefusedRequest(entry, order).isPresent()
+                                || !followsEntry(
+                                        Objects.requireNonNull(order.quote()).appliedRepriceId(), entry)));
     }
 
     private void reportReducedSides(QuoteBatch.Entry entry) {

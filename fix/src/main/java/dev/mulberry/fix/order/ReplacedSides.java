@@ -6,6 +6,7 @@ import dev.mulberry.fix.loop.PagedTask;
 import dev.mulberry.fix.loop.StepQueue;
 import dev.mulberry.fix.message.RequestRefusal;
 import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Side;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Normally those cancels are final after one round trip, and the answer just waits for them. For one that is
  * overdue, a query measures the {@link Exposure} at the sites that lack it. That much is withheld from the current side
  * and from later ones, until the cancel is final.
+ *
+ * <p>A dealer who quotes several times before a partition is detected can have more than its size on the way to the
+ * unreachable site. So that it can still trade, only the peak exposure is then withheld, and the answer waits.
  */
 final class ReplacedSides {
     /** Several round trips. */
@@ -53,6 +57,9 @@ final class ReplacedSides {
 
         /** The last request with which the current side was reduced or cancelled. */
         private @Nullable FixRequest correction;
+
+        /** The last side whose size the total exposure has exceeded. The heal does not reduce it on its way down. */
+        private long exceededSideId;
     }
 
     private final Map<Key, Predecessors> predecessorsByKey = new HashMap<>();
@@ -107,8 +114,14 @@ final class ReplacedSides {
             trackPredecessor(last);
         }
         Predecessors predecessors = predecessorsByKey.get(key);
-        long withheldQuantity = predecessors == null ? 0 : predecessors.exposures.sumQuantity();
-        if (withheldQuantity > 0 && terms.quantity() - withheldQuantity < Math.max(1, terms.minQuantity())) {
+        if (predecessors == null) {
+            return terms.quantity();
+        }
+        ExposureSet exposures = predecessors.exposures;
+        long withheldQuantity = isTradable(terms.quantity() - exposures.getTotalQuantity(), terms)
+                ? exposures.getTotalQuantity()
+                : exposures.computePeakQuantity();
+        if (withheldQuantity > 0 && !isTradable(terms.quantity() - withheldQuantity, terms)) {
             throw new RequestRefusal(
                     Reason.UNAVAILABLE,
                     "another site may still fill " + withheldQuantity
@@ -139,10 +152,9 @@ final class ReplacedSides {
         if (predecessors == null || quote.withdrawn() || quote.rejected() || !isLastSide(key, side)) {
             return true;
         }
-        long allowedQuantity = computeAllowedQuantity(side, predecessors);
+        long ownQuantity = side.canFill() ? side.terms().quantity() : 0;
         return predecessors.replacementMicrosById.isEmpty()
-                && allowedQuantity >= 0
-                && (!side.canFill() || side.terms().quantity() <= allowedQuantity);
+                && (quote.size() == 0 || ownQuantity + predecessors.exposures.getTotalQuantity() <= quote.size());
     }
 
     /** Call after any change to the order or to one of its requests. */
@@ -245,7 +257,8 @@ final class ReplacedSides {
         List<EventId> cancelEventIds = sides.stream()
                 .flatMap(side ->
                         Stream.ofNullable(Objects.requireNonNull(side.quote()).cancelEventId()))
-                .filter(eventId -> eventId.origin() == localSite)
+                // A cancel that a clock fault defers is reported without a position.
+                .filter(eventId -> eventId.origin() == localSite && eventId.position() != LogPosition.START)
                 .toList();
         if (sides.isEmpty() || cancelEventIds.size() < sides.size()) {
             return CompletableFuture.completedFuture(
@@ -271,12 +284,19 @@ final class ReplacedSides {
             }
         }
         FixOrder last = findLastSide(key);
-        if (!sites.listUnreachableSites().isEmpty()
-                && last != null
-                && last.isCurrentQuote()
-                && quotasById.containsKey(last.id())) {
-            exposuresByCurrentId.put(
-                    last.id(), measureExposure(last, quotasById.get(last.id()), sites.listUnreachableSites()));
+        if (last != null && last.isCurrentQuote() && quotasById.containsKey(last.id())) {
+            PostingQuota quota = quotasById.get(last.id());
+            if (!sites.listUnreachableSites().isEmpty()) {
+                exposuresByCurrentId.put(last.id(), measureExposure(last, quota, sites.listUnreachableSites()));
+            }
+            // A reduction below what the pending sites hold would freeze the side until the heal.
+            if (predecessors != null
+                    && !overdueSides.isEmpty()
+                    && predecessors.exposures.getTotalQuantity()
+                                    + measureExposure(last, quota, pendingSites).sumQuantity()
+                            > Objects.requireNonNull(last.quote()).size()) {
+                predecessors.exceededSideId = last.id();
+            }
         }
         reviewLastSide(key);
     }
@@ -306,7 +326,7 @@ final class ReplacedSides {
         }
         Predecessors predecessors = predecessorsByKey.get(key);
         if (predecessors != null && side.isCurrentQuote()) {
-            long allowedQuantity = computeAllowedQuantity(side, predecessors);
+            long allowedQuantity = updateAllowedQuantity(side, predecessors);
             FixRequest previous = predecessors.correction != null && predecessors.correction.orderId() == side.id()
                     ? predecessors.correction
                     : null;
@@ -350,8 +370,22 @@ final class ReplacedSides {
     /**
      * Returns the highest lifetime total of {@code side}. Releases up to 0.6.0 stored no size, and withheld nothing.
      */
-    private static long computeAllowedQuantity(FixOrder side, Predecessors predecessors) {
+    private static long updateAllowedQuantity(FixOrder side, Predecessors predecessors) {
         long size = Objects.requireNonNull(side.quote()).size();
-        return size == 0 ? side.terms().quantity() : size - predecessors.exposures.sumQuantity();
+        if (size == 0) {
+            return side.terms().quantity();
+        }
+        ExposureSet exposures = predecessors.exposures;
+        if (!isTradable(size - exposures.getTotalQuantity(), side.terms())) {
+            predecessors.exceededSideId = side.id();
+        }
+        return size
+                - (predecessors.exceededSideId == side.id()
+                        ? exposures.computePeakQuantity()
+                        : exposures.getTotalQuantity());
+    }
+
+    private static boolean isTradable(long quantity, Terms terms) {
+        return quantity >= Math.max(1, terms.minQuantity());
     }
 }

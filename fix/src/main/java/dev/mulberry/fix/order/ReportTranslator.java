@@ -81,11 +81,12 @@ final class ReportTranslator {
         if (order != null && !report.maker()) {
             orders.closeRequest(report.requestId());
         }
+        FixOrder reported = order == null ? null : pendingQuotes.recordFill(order, report.price());
         Fill fill = new Fill(
                 report.eventId(),
                 report.accountId(),
                 order == null ? report.requestId() : order.id(),
-                order == null ? "" : order.clOrdId(),
+                reported == null ? "" : reported.clOrdId(),
                 instrument.symbol(),
                 report.side(),
                 report.price(),
@@ -97,10 +98,12 @@ final class ReportTranslator {
         if (venue.getLogon().siteCount() > 1) {
             orders.getUnconfirmedFills().addFill(fill);
         }
-        output.accept(Answers.describeFill(fill, order));
+        output.accept(Answers.describeFill(fill, reported));
         if (order != null) {
             cancelIfExhausted(order);
-            pendingQuotes.onFill(order);
+            if (order.quote() != null) {
+                pendingQuotes.onOrderChanged(order.id());
+            }
         }
     }
 
@@ -431,7 +434,7 @@ final class ReportTranslator {
                 reason == Reason.TARGET_CLOSED ? CxlRejReason.TOO_LATE_TO_CANCEL : RequestRefusal.OTHER,
                 reason,
                 detail);
-        if (!request.clOrdId().isEmpty() && !request.createsOrder()) {
+        if (request.kind() == Kind.AMEND || (!request.clOrdId().isEmpty() && !request.createsOrder())) {
             orders.saveRefusal(request, refusal);
         }
         if (request.kind() == Kind.MASS_CANCEL) {

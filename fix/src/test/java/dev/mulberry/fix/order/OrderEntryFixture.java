@@ -174,6 +174,18 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
         runStep(() -> orderEntry.getReports().onFill(report, request.instrument()));
     }
 
+    /** Delivers a fill of {@code posting} at the price of {@code reprice}. */
+    void deliverFill(Post posting, Amend reprice, long quantity) {
+        Report report = createReport(posting, ReportType.FILL, quantity, reprice.price(), ++lastPosition);
+        runStep(() -> orderEntry.getReports().onFill(report, posting.instrument()));
+    }
+
+    /** Answers {@code cancel} as a shard does that may not stamp events. */
+    void deferCancel(Cancel cancel) {
+        Report report = createReport(cancel, ReportType.CANCEL_PENDING, 0, 0, LogPosition.START);
+        runStep(() -> orderEntry.getReports().onReport(report));
+    }
+
     void rejectRequest(Request request, Reason reason) {
         runStep(() -> orderEntry.getReports().onRejected(request.requestId(), reason, ""));
     }
@@ -258,7 +270,7 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
 
     @Override
     public CompletableFuture<List<Integer>> getPendingSites(EventId event) {
-        return CompletableFuture.completedFuture(pendingSites);
+        return CompletableFuture.completedFuture(event.position() == LogPosition.START ? List.of() : pendingSites);
     }
 
     @Override
@@ -301,13 +313,18 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
     }
 
     private Report createReport(Request request, ReportType type, long quantity) {
+        long price = request instanceof Amend amend && amend.price() != 0 ? amend.price() : Prices.parse("99");
+        return createReport(request, type, quantity, price, ++lastPosition);
+    }
+
+    private Report createReport(Request request, ReportType type, long quantity, long price, long position) {
         long targetRequestId = switch (request) {
             case Amend amend -> amend.targetRequestId();
             case Cancel cancel -> cancel.targetRequestId();
             default -> 0;
         };
         return new Report(
-                new EventId(0, site, ++lastPosition),
+                new EventId(0, site, position),
                 TimeUnit.MICROSECONDS.toNanos(clockMicros),
                 type,
                 Reason.NONE,
@@ -319,7 +336,7 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
                 request.requestId(),
                 targetRequestId,
                 Side.BUY,
-                request instanceof Amend amend && amend.price() != 0 ? amend.price() : Prices.parse("99"),
+                price,
                 quantity,
                 /* filledQuantity= */ -1,
                 /* remainingQuantity= */ -1,

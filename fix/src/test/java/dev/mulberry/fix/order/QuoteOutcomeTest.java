@@ -7,12 +7,15 @@ import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.client.model.Post;
+import dev.mulberry.fix.message.FixText;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a quote's answer says must be what is live at the venue, in every order of the venue's answers. */
@@ -60,6 +63,37 @@ class QuoteOutcomeTest extends OrderEntryTestBase {
 
         session.expectNoRequest();
         session.expectMessages("117=second|297=5", "117=third|297=0");
+    }
+
+    /** Another site has the rejected quote's price until it imports the next one. */
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void aRejectedQuoteWhosePriceWasAppliedIsAnsweredOnlyOnceItCannotTrade(boolean isRefusedFirst, boolean fills) {
+        Post bid = sendAcceptedQuote("55=BOND");
+        session.receiveQuote("S", "117=second|55=BOND|132=100|133=101|135=5000");
+        session.receiveQuote("S", "117=third|55=BOND|132=98");
+        Amend secondPrice = session.takeRequest(Amend.class);
+        Post offer = session.takeRequest(Post.class);
+        Cancel offerCancel = takeCancel(offer);
+        Amend thirdPrice = session.takeRequest(Amend.class);
+
+        if (isRefusedFirst) {
+            session.rejectRequest(offer, Reason.QUANTITY_LIMIT);
+        }
+        session.deliverReport(secondPrice, ReportType.AMENDED);
+        session.deliverReport(thirdPrice, ReportType.AMENDED);
+        session.rejectRequest(offer, Reason.QUANTITY_LIMIT);
+        session.deliverReport(offerCancel, ReportType.CANCELLED);
+        session.expectMessages("117=third|297=0");
+        if (fills) {
+            session.deliverFill(bid, secondPrice, 40);
+            session.expectMessages("150=F|11=second|44=100|31=100");
+        }
+        session.deliverReport(takeCancel(bid), ReportType.CANCELLED);
+
+        List<String> messages = session.takeAllMessages();
+        FixText.assertHasFields(messages.getFirst(), "150=4|11=third");
+        FixText.assertHasFields(messages.getLast(), "117=second|297=" + (fills ? 0 : 5));
     }
 
     @Test

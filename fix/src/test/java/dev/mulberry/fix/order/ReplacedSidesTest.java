@@ -105,8 +105,9 @@ class ReplacedSidesTest extends OrderEntryTestBase {
         acceptReduction(200);
     }
 
+    /** Behind a slow link, site 2 fills each side before it imports that side's cancel. */
     @Test
-    void successiveReplacedSidesDoNotAddUp() {
+    void successiveReplacedSidesAddUp() {
         session.addQuota(replaceFirstQuote(900), List.of(250L, 250L, 400L), List.of(0L, 0L, 0L));
         session.receiveQuote("S", "117=third|55=BOND|132=99|134=900");
         acceptCancel();
@@ -114,7 +115,53 @@ class ReplacedSidesTest extends OrderEntryTestBase {
 
         session.runTimers(2);
 
-        acceptReduction(500);
+        acceptReduction(200);
+        session.expectMessages("117=second|297=0", "150=D|151=200", "117=third|297=0");
+    }
+
+    @Test
+    void aQuoteWhoseReplacedSidesExceedItsSizeStaysLiveAndIsAnsweredOnceTheyDoNot() {
+        session.addQuota(replaceFirstQuote(900), SHARES, RESERVES);
+        List<Cancel> cancels = new ArrayList<>(List.of(firstCancel));
+        for (int index = 0; index < 3; index++) {
+            session.receiveQuote("S", "117=fast" + index + "|55=BOND|132=99|134=900");
+            cancels.add(acceptCancel());
+            session.addQuota(acceptPosting(), SHARES, RESERVES);
+        }
+
+        session.runTimers(2);
+        acceptReduction(600);
+        session.expectMessages("117=second", "117=fast0", "117=fast1");
+
+        cancels.subList(0, 2).forEach(cancel -> session.deliverReport(cancel, ReportType.CANCELLED));
+        session.expectMessages();
+        session.expectNoRequest();
+        session.deliverReport(cancels.get(2), ReportType.CANCELLED);
+        session.expectMessages("150=D|151=600", "117=fast2|297=0");
+    }
+
+    @Test
+    void aSideIsNotReducedBelowWhatThePendingSiteHoldsOfIt() {
+        session.addQuota(replaceFirstQuote(900), SHARES, RESERVES);
+        session.receiveQuote("S", "117=third|55=BOND|132=99|134=900");
+        acceptCancel();
+        session.addQuota(acceptPosting(), List.of(250L, 250L, 400L), List.of(0L, 0L, 0L));
+
+        session.runTimers(2);
+
+        acceptReduction(600);
+        session.expectMessages("117=second|297=0");
+    }
+
+    @Test
+    void aCancelThatAClockFaultDefersIsPendingAtAllOtherSites() {
+        session.receiveQuote("S", "117=second|55=BOND|132=99|134=900");
+        session.deferCancel(session.takeRequest(Cancel.class));
+        acceptPosting();
+
+        session.runTimers(1, 2);
+
+        acceptReduction(200);
     }
 
     @Test
@@ -244,7 +291,7 @@ class ReplacedSidesTest extends OrderEntryTestBase {
         session.addQuota(secondBid, List.of(400L, 0L, 500L), List.of(0L, 0L, 0L));
         acceptPosting();
         session.runTimers(2);
-        acceptReduction(400);
+        acceptReduction(100);
 
         session.deliverReport(secondCancel, ReportType.CANCELLED);
 
