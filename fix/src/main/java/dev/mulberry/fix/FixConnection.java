@@ -17,6 +17,7 @@ import dev.mulberry.fix.order.TradeCaptureRequests;
 import dev.mulberry.fix.order.VenueBridge;
 import dev.mulberry.fix.order.VenueSession;
 import dev.mulberry.fix.recovery.DisconnectTimer;
+import dev.mulberry.fix.session.DailyReset;
 import dev.mulberry.fix.session.LogonRequest;
 import dev.mulberry.fix.session.SessionId;
 import dev.mulberry.fix.session.SessionLayer;
@@ -94,7 +95,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
                 context,
                 queues.getInputSteps(),
                 () -> router == null || router.orders().areRequestsAcknowledged());
-        queues.getReportSteps().addStep(() -> requestsResumed, () -> {});
+        queueUnacknowledgedCopies();
         this.timer = context.eventLoop()
                 .scheduleWithFixedDelay(() -> context.commit().runStep(this::runTimers), 1, 1, TimeUnit.SECONDS);
     }
@@ -162,10 +163,18 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     }
 
     @Override
+    public void onSequencesReset() {
+        queueUnacknowledgedCopies();
+    }
+
+    @Override
     public void onLogoutRequested() {
         logoutRequested = true;
+        SessionLayer layer = Objects.requireNonNull(session);
         shutdown.runAfterAcknowledgements(
-                Objects.requireNonNull(bridge).saveResumeToken(), Objects.requireNonNull(session)::confirmLogout);
+                CompletableFuture.allOf(
+                        Objects.requireNonNull(bridge).saveResumeToken(), layer.requestAcknowledgement()),
+                layer::confirmLogout);
     }
 
     @Override
@@ -206,6 +215,16 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     public void disconnectAfterAcknowledgements() {
         scheduleVenueClose();
         shutdown.runAfterAcknowledgements(CompletableFuture.allOf(), this::disconnect);
+    }
+
+    /** The venue's reports wait behind this task, and so also until the requests have been resumed. */
+    private void queueUnacknowledgedCopies() {
+        queues.getReportSteps()
+                .addTask(
+                        () -> requestsResumed,
+                        0,
+                        PagedTask.createLazily(
+                                () -> Objects.requireNonNull(session).copyUnacknowledgedMessages()));
     }
 
     private void endSessionInput() {
@@ -382,7 +401,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
         ageSeconds++;
         if (session != null && bridge != null) {
             session.runTimers(/* inputWaiting= */ queues.getInputSteps().getQueuedBytes() > 0);
-            session.checkDailyReset(context.settings().dailyReset());
+            checkDailyReset(session);
             if (requestsResumed.isDone() && !shutdown.isDisconnected()) {
                 Objects.requireNonNull(router).orders().runTimers();
                 if (Objects.requireNonNull(disconnectTimer).pollExpiry(System.nanoTime(), session.isGapOpen())) {
@@ -394,6 +413,16 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
             }
         } else if (ageSeconds >= LOGON_TIMEOUT_SECONDS) {
             logOut("no logon within " + LOGON_TIMEOUT_SECONDS + " s");
+        }
+    }
+
+    private void checkDailyReset(SessionLayer layer) {
+        DailyReset reset = context.settings().dailyReset();
+        if (layer.isDailyResetDue(reset)) {
+            shutdown.runAfterAcknowledgements(
+                    layer.requestAcknowledgement(),
+                    () -> logOut("the daily reset at " + reset.time() + " " + reset.timeZone()
+                            + " has passed; log on again with MsgSeqNum 1"));
         }
     }
 

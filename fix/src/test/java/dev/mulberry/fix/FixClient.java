@@ -15,17 +15,21 @@ import java.nio.channels.Channels;
 import java.nio.channels.GatheringByteChannel;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.Callable;
 
 /** A FIX client on Philadelphia, which shares no code with QuickFIX/J. Messages are written as {@code 35=8|150=F|}. */
 final class FixClient implements FIXConnectionStatusListener, AutoCloseable {
     private final Queue<String> inbox = new ArrayDeque<>();
     private final Queue<String> news = new ArrayDeque<>();
+    private final Set<String> receivedBodies = new HashSet<>();
     private final String account;
     private final String headerFields;
     private long logonSequence;
     private boolean logonShowedGap;
+    private boolean discardsCopies;
     private Socket socket;
     private FIXConnection connection;
 
@@ -122,6 +126,13 @@ final class FixClient implements FIXConnectionStatusListener, AutoCloseable {
         return checkMessage(receiveMessage(), fields);
     }
 
+    /** Discards PossResend copies, other than fills, of what {@code previous} or its predecessors have received. */
+    FixClient discardCopiesOf(FixClient previous) {
+        receivedBodies.addAll(previous.receivedBodies);
+        discardsCopies = true;
+        return this;
+    }
+
     /** Like {@link #expectMessage} for News, which is kept apart because any fault can cause it. */
     void expectNews(String fields) throws Exception {
         while (news.isEmpty()) {
@@ -186,7 +197,12 @@ final class FixClient implements FIXConnectionStatusListener, AutoCloseable {
     }
 
     private void addToInbox(FIXMessage message) {
-        (message.getMsgType().contentEquals("B") ? news : inbox).add("|" + message);
+        String text = "|" + message;
+        String body = text.replaceAll("\\|(34|52|97)=[^|]*", "");
+        boolean isCopy = !receivedBodies.add(body) && text.contains("|97=Y|") && !text.contains("|150=F|");
+        if (!isCopy || !discardsCopies) {
+            (message.getMsgType().contentEquals("B") ? news : inbox).add(text);
+        }
     }
 
     private record StreamChannel(OutputStream output) implements GatheringByteChannel {

@@ -256,11 +256,11 @@ class FixGatewayTest extends SharedVenueFixture {
                 + PASSWORD_FIELD + "|");
         assertThat(exchangeUntilClosed(logon)).doesNotContain("35=A");
         dealer.sendMessage("5", "58=done");
-        dealer.expectMessage("35=5|34=3");
+        dealer.expectMessage("35=5|34=4");
 
         assertThat(exchangeUntilClosed(logon)).contains("35=5", expectedCause);
 
-        dealer.logOn(venue.openSocket(0), PASSWORD_FIELD).expectMessage("35=A|34=4");
+        dealer.logOn(venue.openSocket(0), PASSWORD_FIELD).expectMessage("35=A|34=5");
         dealer.requestFullResend();
         dealer.expectMessage("35=8|43=Y|11=offer|150=0");
     }
@@ -420,7 +420,7 @@ class FixGatewayTest extends SharedVenueFixture {
     @Test
     void aReportThatAnEngineMayHaveSkippedForARefusedLogonIsCopied() throws Exception {
         dealer.sendMessage("5", "58=done");
-        dealer.expectMessage("35=5|34=3");
+        dealer.expectMessage("35=5|34=4");
         int refusalCount = 3;
         for (int refusal = 0; refusal < refusalCount; refusal++) {
             try (FixClient refused = new FixClient(dealerAccount, "").logOn(venue.openSocket(0), "554=wrong")) {
@@ -429,9 +429,9 @@ class FixGatewayTest extends SharedVenueFixture {
         }
         dealer.skipOutboundSequences(refusalCount);
 
-        dealer.logOn(venue.openSocket(0), PASSWORD_FIELD).expectMessage("35=A|34=4");
+        dealer.logOn(venue.openSocket(0), PASSWORD_FIELD).expectMessage("35=A|34=5");
 
-        dealer.expectMessage("35=8|34=7|97=Y|11=offer");
+        dealer.expectMessage("35=8|34=8|97=Y|11=offer");
     }
 
     @Test

@@ -25,6 +25,8 @@ class RestoredDirectoryTest {
     /** A connection saves its first resume token after 1 s. */
     private static final int TOKEN_DELAY_MILLIS = 1_500;
 
+    private FixClient previousClient = new FixClient("", "");
+
     @Test
     void aRestoredGatewayDoesNotRepeatAFillAsNew(@TempDir Path directory) throws Exception {
         try (FixVenue venue = FixVenue.startSmallVenue(directory)) {
@@ -176,10 +178,12 @@ class RestoredDirectoryTest {
         }
     }
 
-    private static FixClient logOnWithReset(FixVenue venue, FixGateway gateway, String account) throws Exception {
+    private FixClient logOnWithReset(FixVenue venue, FixGateway gateway, String account) throws Exception {
         FixClient client = new FixClient(account, "")
+                .discardCopiesOf(previousClient)
                 .logOn(venue.openSocketToPort(gateway.getListenAddress().getPort()), PASSWORD_FIELD + "|141=Y");
         client.expectMessage("35=A");
+        previousClient = client;
         return client;
     }
 

@@ -53,12 +53,14 @@ class ResumePointTest extends SharedVenueFixture {
     void briefConnectionsWithoutALogoutAdvanceTheToken() throws Exception {
         SessionId id = new SessionId(venue.addAccount(AccountRole.TRADER), /* dropCopy= */ false);
         String bond = venue.addInstrument();
-        venue.logOn(0, id.account(), "").close();
+        FixClient previous = venue.logOn(0, id.account(), "");
+        previous.close();
         long firstPositionSum = sumDeliveredPositions(id);
 
         for (int index = 0; index < 5; index++) {
             awaitDisconnect(id);
-            try (FixClient trader = new FixClient(id.account(), "")) {
+            try (FixClient trader = new FixClient(id.account(), "").discardCopiesOf(previous)) {
+                previous = trader;
                 trader.logOn(venue.openSocket(0), "141=Y|" + PASSWORD_FIELD).expectMessage("35=A");
                 trader.sendRequest("D", "11=order" + index + "|54=1|40=2|44=100|38=10|" + bond);
                 trader.expectMessage("150=0");

@@ -48,7 +48,7 @@ class SiteOutageTest extends SharedVenueFixture {
         applyFault("restart");
         venue.getCluster().waitUntilReady(Duration.ofMinutes(2));
 
-        try (FixClient resetTrader = new FixClient(account, "")) {
+        try (FixClient resetTrader = new FixClient(account, "").discardCopiesOf(trader)) {
             resetTrader.logOn(venue.openSocket(0), "141=Y|" + PASSWORD_FIELD).expectMessage("35=A");
 
             assertCancelledWithoutStart(resetTrader);

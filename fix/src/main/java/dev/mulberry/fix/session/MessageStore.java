@@ -13,12 +13,19 @@ import java.util.List;
 /**
  * One FIX session's sequence numbers and sent messages. A message's key is the number of earlier sequence resets,
  * followed by 32 bits of MsgSeqNum, so keys only rise and the messages from before a reset can be deleted at any pace.
+ * Those that the client has not acknowledged are kept until they have been copied into the new numbers.
  */
 public final class MessageStore {
     private static final String NEXT_SENDER = "next_sender_sequence";
     private static final String NEXT_TARGET = "next_target_sequence";
     private static final String RESET_COUNT = "reset_count";
     private static final String START_MILLIS = "sequence_start_millis";
+    private static final String FIRST_UNACKNOWLEDGED_KEY = "first_unacknowledged_key";
+
+    /** Also what releases up to 0.7.0 left, which recorded no acknowledgements. */
+    private static final long ALL_ACKNOWLEDGED = 0;
+
+    private static final long SEQUENCE_MASK = (1L << Integer.SIZE) - 1;
 
     private record Row(long key, String text) {}
 
@@ -27,11 +34,15 @@ public final class MessageStore {
     private final SessionProperties properties;
     private final RecentRows<Long, Row> recentRows;
 
+    /** No stored message has a higher key. */
+    private long maxStoredKey;
+
     public MessageStore(Store store, String session, SessionProperties properties) {
         this.store = store;
         this.session = session;
         this.properties = properties;
         this.recentRows = new RecentRows<>(store, Row::key);
+        this.maxStoredKey = getNextKey() - 1;
     }
 
     /** Returns whether no Logon has ever been accepted. */
@@ -66,7 +77,11 @@ public final class MessageStore {
 
     /** Stores {@code text}, which has the next outbound sequence number. */
     public void appendMessage(String text) {
-        Row row = new Row(getKey(getNextOutboundSequence()), text);
+        Row row = new Row(getNextKey(), text);
+        maxStoredKey = row.key();
+        if (getFirstUnacknowledgedKey() == ALL_ACKNOWLEDGED) {
+            properties.writeNumber(FIRST_UNACKNOWLEDGED_KEY, row.key());
+        }
         recentRows.putRow(row);
         store.addWrite(
                 new RowKey(Statement.PUT_MESSAGE, session, row.key()), Statement.PUT_MESSAGE, session, row.key(), text);
@@ -83,15 +98,21 @@ public final class MessageStore {
      * {@code firstSequence} on. The page can begin before {@code firstSequence}.
      */
     public List<String> readMessagePage(int firstSequence) {
-        long firstKey = getKey(firstSequence);
+        return readPageFromKey(getKey(firstSequence));
+    }
+
+    /** Returns only messages with the reset count of {@code firstKey}. */
+    private List<String> readPageFromKey(long firstKey) {
+        long lastKey = firstKey | SEQUENCE_MASK;
         List<Object> blocks = store.getReader()
                 .queryRows(
                         row -> row.getObject(1),
-                        "SELECT text FROM messages WHERE session = ? AND sequence >= ? ORDER BY sequence LIMIT 1",
+                        "SELECT text FROM messages WHERE session = ? AND sequence BETWEEN ? AND ? ORDER BY sequence LIMIT 1",
                         session,
-                        firstKey);
+                        firstKey,
+                        lastKey);
         return blocks.isEmpty()
-                ? recentRows.mergePage(List.of(), firstKey, Long.MAX_VALUE, PagedTask.PAGE_ROW_COUNT).stream()
+                ? recentRows.mergePage(List.of(), firstKey, lastKey, PagedTask.PAGE_ROW_COUNT).stream()
                         .map(Row::text)
                         .toList()
                 : MessageBlocks.splitBlock(blocks.getFirst());
@@ -101,7 +122,61 @@ public final class MessageStore {
         properties.writeNumber(NEXT_SENDER, 1);
         properties.writeNumber(NEXT_TARGET, 1);
         properties.writeNumber(RESET_COUNT, getResetCount() + 1);
-        store.addCleanup(Statement.DELETE_EARLIER_MESSAGES, session, getKey(0));
+        deleteEarlierMessages();
+    }
+
+    long getNextKey() {
+        return getKey(getNextOutboundSequence());
+    }
+
+    boolean hasUnacknowledgedMessageAfter(long key) {
+        return getFirstUnacknowledgedKey() != ALL_ACKNOWLEDGED && maxStoredKey > key;
+    }
+
+    /** Records that the client has received the messages from the last reset up to {@code key}. */
+    void acknowledgeMessagesBefore(long key) {
+        long firstKey = getFirstUnacknowledgedKey();
+        if (firstKey != ALL_ACKNOWLEDGED && !hasUncopiedMessages()) {
+            properties.writeNumber(
+                    FIRST_UNACKNOWLEDGED_KEY, maxStoredKey < key ? ALL_ACKNOWLEDGED : Math.max(firstKey, key));
+        }
+    }
+
+    /** Returns whether unacknowledged messages from before a reset remain. */
+    boolean hasUncopiedMessages() {
+        long firstKey = getFirstUnacknowledgedKey();
+        return firstKey != ALL_ACKNOWLEDGED && firstKey < getKey(0);
+    }
+
+    /** Removes and returns a page of those, which may be empty. The caller must append their copies in this step. */
+    List<StoredMessage> takeUncopiedMessages() {
+        if (!hasUncopiedMessages()) {
+            return List.of();
+        }
+        long firstKey = getFirstUnacknowledgedKey();
+        long resetKey = firstKey & ~SEQUENCE_MASK;
+        List<StoredMessage> page = readPageFromKey(firstKey).stream()
+                .map(StoredMessage::parseMessage)
+                .filter(message -> resetKey + message.sequence() >= firstKey)
+                .toList();
+        properties.writeNumber(
+                FIRST_UNACKNOWLEDGED_KEY,
+                resetKey + (page.isEmpty() ? SEQUENCE_MASK : page.getLast().sequence()) + 1);
+        if (page.isEmpty()) {
+            deleteEarlierMessages();
+        }
+        return page;
+    }
+
+    private void deleteEarlierMessages() {
+        store.addCleanup(
+                Statement.DELETE_EARLIER_MESSAGES,
+                session,
+                hasUncopiedMessages() ? getFirstUnacknowledgedKey() : getKey(0));
+    }
+
+    private long getFirstUnacknowledgedKey() {
+        return properties.readNumber(FIRST_UNACKNOWLEDGED_KEY, ALL_ACKNOWLEDGED);
     }
 
     long getResetCount() {

@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import quickfix.MessageUtils;
 import quickfix.field.BeginSeqNo;
@@ -41,6 +42,9 @@ public final class SessionLayer {
 
         /** A resend has been queued, whose gap fills replace the messages that are not stored. */
         void onResendRequested();
+
+        /** A further Logon has reset the numbers. {@link #copyUnacknowledgedMessages} must follow. */
+        void onSequencesReset();
 
         /** Everything before the client's Logout has been received. {@link #confirmLogout} must follow. */
         void onLogoutRequested();
@@ -73,6 +77,7 @@ public final class SessionLayer {
     private final InboundGap gap;
     private final ClientClock clientClock = new ClientClock();
     private final SessionOutput output;
+    private final DeliveryProbes probes;
     private final InstantSource clock;
     private final Listener listener;
     private int heartbeatSeconds;
@@ -104,6 +109,7 @@ public final class SessionLayer {
         this.messages = messages;
         this.gap = new InboundGap(memory);
         this.output = new SessionOutput(sessionId, messages, outputSteps, clock, listener);
+        this.probes = new DeliveryProbes(messages, output);
         this.clock = clock;
         this.listener = listener;
     }
@@ -116,6 +122,7 @@ public final class SessionLayer {
         if (resets) {
             messages.resetSequences();
             gap.clear();
+            probes.invalidateProbes();
         }
         if (resets || messages.getStartTime().equals(Instant.EPOCH)) {
             messages.setStartTime(logon.getSendingTime());
@@ -177,6 +184,25 @@ public final class SessionLayer {
     }
 
     /**
+     * Returns a task that repeats, with PossResend, what the client had not acknowledged when the numbers were reset.
+     * No resend can deliver that. Run it after each Logon, ahead of new reports.
+     */
+    public PagedTask copyUnacknowledgedMessages() {
+        if (!messages.hasUncopiedMessages()) {
+            return PagedTask.of(() -> {});
+        }
+        PagedTask copies = output::copyUnacknowledgedPage;
+        // At once, or the copies would accumulate over short connections that each begin with a reset.
+        return copies.andThen(PagedTask.of(probes::sendProbeIfNeeded));
+    }
+
+    /** Returns a future that completes if the client acknowledges the reports so far, so that no reset repeats them. */
+    public CompletableFuture<?> requestAcknowledgement() {
+        probes.sendProbeIfNeeded();
+        return probes.getLastAnswer();
+    }
+
+    /**
      * Call once a second. Time is counted in calls, so a pause of the gateway or a step of its clock times nobody out.
      *
      * @param inputWaiting whether the gateway is behind with the client's messages, which is not the client's silence
@@ -195,17 +221,15 @@ public final class SessionLayer {
         if (stalledSeconds > 0 && stalledSeconds % RESEND_REQUEST_REPEAT_SECONDS == 0) {
             output.requestResend();
         }
+        probes.runTimer();
         if (heartbeatSeconds > 0) {
             runHeartbeatTimers();
         }
     }
 
-    /** Logs out once the day of the current sequence numbers has ended. */
-    public void checkDailyReset(DailyReset dailyReset) {
-        if (!output.isLogoutSent() && dailyReset.endsSession(messages.getStartTime(), clock.instant())) {
-            logOut("the daily reset at " + dailyReset.time() + " " + dailyReset.timeZone()
-                    + " has passed; log on again with MsgSeqNum 1");
-        }
+    /** Returns whether the session must be logged out, because the day of its sequence numbers has ended. */
+    public boolean isDailyResetDue(DailyReset dailyReset) {
+        return !output.isLogoutSent() && dailyReset.endsSession(messages.getStartTime(), clock.instant());
     }
 
     public boolean isGapOpen() {
@@ -283,7 +307,7 @@ public final class SessionLayer {
             receiveLowSequence(message);
         } else if (validType.equals(MsgType.RESEND_REQUEST)) {
             // Served at once, or two sides that both have a gap would wait for each other.
-            output.startResend(message);
+            startResend(message);
             queueBehindGap(sequence, InboundGap.PROCESSED);
         } else if (validType.equals(MsgType.LOGOUT)) {
             // Kept outside the queue, because the client's gap fill may cover its own Logout.
@@ -298,6 +322,7 @@ public final class SessionLayer {
     private void receiveRepeatedLogon(LogonRequest logon) {
         if (logon.resetsSequences() && logon.getSequence() == 1 && logon.getHeartbeatSeconds() == heartbeatSeconds) {
             acceptLogon(logon);
+            listener.onSequencesReset();
         } else {
             logOut(Reason.PROTOCOL_VIOLATION + ": a further Logon needs ResetSeqNumFlag, MsgSeqNum 1 and HeartBtInt "
                     + heartbeatSeconds);
@@ -385,10 +410,11 @@ public final class SessionLayer {
             listener.onProgress();
         }
         switch (message.getType()) {
-            case MsgType.HEARTBEAT, MsgType.LOGON -> {}
+            case MsgType.LOGON -> {}
+            case MsgType.HEARTBEAT -> probes.recordHeartbeat(message.getText(TestReqID.FIELD));
             case MsgType.TEST_REQUEST ->
                 output.sendMessage(beginSessionMessage(MsgType.HEARTBEAT).copyFields(message, TestReqID.FIELD));
-            case MsgType.RESEND_REQUEST -> output.startResend(message);
+            case MsgType.RESEND_REQUEST -> startResend(message);
             case MsgType.SEQUENCE_RESET -> advanceInboundSequence(message);
             case MsgType.LOGOUT -> logoutSequence = message.getSequence();
             case MsgType.REJECT, MsgType.BUSINESS_MESSAGE_REJECT ->
@@ -402,6 +428,11 @@ public final class SessionLayer {
                 listener.onApplicationMessage(message);
             }
         }
+    }
+
+    private void startResend(InboundMessage request) {
+        probes.invalidateProbes();
+        output.startResend(request);
     }
 
     private void advanceInboundSequence(InboundMessage sequenceReset) {

@@ -107,6 +107,15 @@ final class SessionOutput {
         transmitMessage(text);
     }
 
+    /** Sends copies of a page of the unacknowledged messages from before a reset, and returns whether more remain. */
+    boolean copyUnacknowledgedPage() {
+        messages.takeUncopiedMessages().stream()
+                // A Reject names its message only by a number that the reset has voided.
+                .filter(message -> !message.type().equals(MsgType.REJECT))
+                .forEach(this::sendCopy);
+        return messages.hasUncopiedMessages();
+    }
+
     private void transmitMessage(String text) {
         if (logoutSent) {
             return;

@@ -39,7 +39,7 @@ record StoredMessage(String type, int sequence, String sendingTime, String tail)
     String formatCopy(int newSequence, long nowMillis) {
         return Framing.frameBody(formatStart(newSequence)
                 + formatSendingTime(nowMillis)
-                + (tail.contains(Framing.SOH + POSSIBLE_RESEND) ? "" : POSSIBLE_RESEND)
+                + ((Framing.SOH + tail).contains(Framing.SOH + POSSIBLE_RESEND) ? "" : POSSIBLE_RESEND)
                 + tail);
     }
 

@@ -25,9 +25,9 @@ public final class Database implements AutoCloseable {
     /**
      * Version 1 has no redo log, and the orders of version 2 no in-doubt quantity. Version 3 has no quotes, and one
      * message in each row. Version 4 stores no answer with a request, and no end time with an order, and has no
-     * {@link MirrorTables}.
+     * {@link MirrorTables}. Version 5 does not record which messages the client has acknowledged.
      */
-    private static final int FORMAT_VERSION = 5;
+    private static final int FORMAT_VERSION = 6;
 
     private static final ObjectMapper JSON =
             new ObjectMapper().setDefaultPropertyInclusion(JsonInclude.Include.NON_NULL);

@@ -14,7 +14,9 @@ class DailyResetTest extends SessionTestBase {
     @Test
     void firstLogonOfANewDayResetsWithoutTheFlagAndRepeatsNoReport() throws Exception {
         session.sendReport("yesterday");
-        session.expectMessages("35=9|34=2");
+        session.runSeconds(5);
+        session.expectMessages("35=9|34=2", "35=1|112=DELIVERY-3");
+        session.receiveMessage("0", 2, "112=DELIVERY-3|");
         session.getMessages().setStartTime(SessionFixture.NOW.minusSeconds(86_400));
 
         session.logOn(1, "");

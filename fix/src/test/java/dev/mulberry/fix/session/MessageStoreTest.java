@@ -52,6 +52,7 @@ class MessageStoreTest {
         try (Store store = new Store(directory)) {
             MessageStore messages = openMessages(store);
             IntStream.range(0, 1_100).forEach(_ -> messages.appendMessage("x".repeat(16_000)));
+            messages.acknowledgeMessagesBefore(messages.getNextKey());
             messages.resetSequences();
             messages.appendMessage("new");
             StoreFixtures.commitAndWait(store);

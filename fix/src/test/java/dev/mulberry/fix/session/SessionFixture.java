@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.fix.loop.GroupCommit;
 import dev.mulberry.fix.loop.MemoryBudget;
+import dev.mulberry.fix.loop.PagedTask;
 import dev.mulberry.fix.loop.PagedTasks;
 import dev.mulberry.fix.loop.StepQueue;
 import dev.mulberry.fix.message.FixFrameDecoder;
@@ -40,6 +41,7 @@ final class SessionFixture implements SessionLayer.Listener {
     private Instant time = NOW;
     private boolean connected;
     private boolean outputBlocked;
+    private int copyPageCount = Integer.MAX_VALUE;
 
     SessionFixture(Store store, String account) {
         this.store = store;
@@ -76,6 +78,7 @@ final class SessionFixture implements SessionLayer.Listener {
         layer = new SessionLayer(sessionId, messages, outputSteps, memory, () -> time, this);
         connected = true;
         layer.acceptLogon(logon);
+        onSequencesReset();
     }
 
     void receiveMessage(String type, int sequence, String fields) {
@@ -116,6 +119,11 @@ final class SessionFixture implements SessionLayer.Listener {
         }
     }
 
+    /** Ends the copying that follows each later Logon after that many pages, as a disconnection would. */
+    void limitCopyPages(int pageCount) {
+        copyPageCount = pageCount;
+    }
+
     void endInput() {
         layer.endInput();
     }
@@ -141,6 +149,10 @@ final class SessionFixture implements SessionLayer.Listener {
         for (String fields : fieldsOfEachMessage) {
             FixText.assertHasFields(sentMessages.remove(), fields);
         }
+    }
+
+    void discardMessages() {
+        sentMessages.clear();
     }
 
     void expectDisconnectAfter(String... fieldsOfEachMessage) {
@@ -183,6 +195,15 @@ final class SessionFixture implements SessionLayer.Listener {
 
     @Override
     public void onResendRequested() {}
+
+    @Override
+    public void onSequencesReset() {
+        PagedTask copies = layer.copyUnacknowledgedMessages();
+        int pageCount = 1;
+        while (copies.runPage() && pageCount < copyPageCount) {
+            pageCount++;
+        }
+    }
 
     @Override
     public void onProgress() {}

@@ -326,8 +326,9 @@ class SessionLayerTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void case9AResetLogonRestartsBothSequencesAndDiscardsSentMessages(boolean newConnection) throws RequestRefusal {
-        session.receiveMessage("0", 2, "");
         session.sendReport("old");
+        session.runSeconds(5);
+        session.receiveMessage("0", 2, "112=DELIVERY-3|");
         if (newConnection) {
             session.logOn(1, "141=Y|");
         } else {
@@ -336,7 +337,7 @@ class SessionLayerTest {
         session.receiveMessage("1", 2, "112=probe|");
         session.receiveMessage("2", 3, "7=1|16=0|");
 
-        session.expectMessages("11=old", "35=A|34=1|141=Y", "35=0|34=2", "35=4|34=1|36=3");
+        session.expectMessages("11=old", "35=1", "35=A|34=1|141=Y", "35=0|34=2", "35=4|34=1|36=3");
     }
 
     @Test
@@ -464,7 +465,7 @@ class SessionLayerTest {
         session.receiveMessage("2", 4, "7=2|16=0|");
         session.expectMessages("34=2|43=Y|11=report", "35=4|34=3|36=4");
         session.runSeconds(5);
-        session.expectMessages(RESEND_FROM_2);
+        session.expectMessages(RESEND_FROM_2, "35=1");
         session.receiveMessage("D", 2, POSSIBLE_DUPLICATE + formatOrder("first"));
 
         session.expectState(5, "first");
