@@ -160,6 +160,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     @Override
     public void onResendRequested() {
         Objects.requireNonNull(router).bookFeeds().repeatSnapshots();
+        router.orders().repeatSiteNotices();
     }
 
     @Override
@@ -364,8 +365,9 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
                 id.dropCopy(),
                 orders,
                 new SecurityLists(venue, context.listQueries(), queues.getQuerySteps(), memory, layer::sendMessage),
-                new AccountMassStatus(venue, queues.getQuerySteps(), memory, layer::sendMessage),
-                new TradeCaptureRequests(venue, queues.getQuerySteps(), memory, layer::sendMessage),
+                new AccountMassStatus(
+                        venue, queues.getQuerySteps(), queues.getReportSteps(), memory, layer::sendMessage),
+                new TradeCaptureRequests(venue, state.cursor(), queues.getQuerySteps(), memory, layer::sendMessage),
                 new DealerRequests(venue, queues.getQuerySteps(), layer::sendMessage),
                 bookFeeds,
                 queues.getQuerySteps(),

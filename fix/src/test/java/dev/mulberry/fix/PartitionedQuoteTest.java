@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.testbed.cluster.Fault;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,6 +42,23 @@ class PartitionedQuoteTest extends SharedVenueFixture {
                 if (!awaitsNotice) {
                     dealer.expectNews("148=SITE_UNREACHABLE c");
                 }
+            } finally {
+                venue.getCluster().applyFault(Fault.parse("heal", "c", ""));
+            }
+            dealer.expectNews("148=SITE_REACHABLE c");
+        }
+    }
+
+    @Test
+    void theNewsOfAnUnreachableSiteFollowsAGapFill() throws Exception {
+        try (FixClient dealer = venue.logOn(0, venue.addAccount(AccountRole.DEALER), "")) {
+            venue.getCluster().applyFault(Fault.parse("partition", "c", ""));
+            try {
+                dealer.expectNews("148=SITE_UNREACHABLE c");
+
+                dealer.requestFullResend();
+
+                dealer.expectNews("148=SITE_UNREACHABLE c");
             } finally {
                 venue.getCluster().applyFault(Fault.parse("heal", "c", ""));
             }

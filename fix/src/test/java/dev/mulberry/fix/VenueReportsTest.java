@@ -10,7 +10,9 @@ import dev.mulberry.client.model.ReportFilter;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.testbed.cluster.Fault;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,6 +66,67 @@ class VenueReportsTest extends SharedVenueFixture {
             trader.expectMessage("35=8|39=8|911=0|58=UNKNOWN_TARGET: no order is open");
             trader.sendMessage("AF", "584=q|585=8" + party);
             trader.expectMessage("35=8|39=8|58=NOT_PERMITTED: only an operator or a viewer can select another account");
+        }
+    }
+
+    @Test
+    void noStatusIsOlderThanAReportBeforeIt() throws Exception {
+        int postingCount = 400;
+        for (int index = 0; index < postingCount; index++) {
+            dealer.sendRequest("D", "11=" + index + "|54=2|40=2|44=101|38=10|" + bond);
+        }
+        for (int index = 0; index < postingCount; index++) {
+            dealer.expectMessage("150=0");
+        }
+
+        dealer.sendMessage("AF", "584=q|585=8");
+        dealer.sendRequest("q", "11=mass|530=7");
+
+        Set<String> cancelledIds = new HashSet<>();
+        String message;
+        do {
+            message = dealer.receiveMessage();
+            if (message.contains("|150=4|")) {
+                cancelledIds.add(getField(message, 37));
+            } else if (message.contains("|150=I|")) {
+                assertThat(cancelledIds).doesNotContain(getField(message, 37));
+            }
+        } while (!message.contains("|912=Y|"));
+    }
+
+    @Test
+    void aMassStatusAppliesOrRefusesEveryCriterion() throws Exception {
+        String otherBond = venue.addInstrument();
+        for (String type : List.of("7", "8")) {
+            for (String criterion : List.of("54=1", "1=BOOK", "167=CORP", "336=DAY")) {
+                dealer.sendMessage("AF", "584=q|585=" + type + "|" + criterion);
+                assertThat(dealer.expectMessage("150=I|39=8")).doesNotContain("UNKNOWN_TARGET");
+            }
+            dealer.sendMessage("AF", "584=q|585=" + type + "|" + otherBond);
+            dealer.expectMessage("39=8|58=UNKNOWN_TARGET: no order is open");
+            dealer.sendMessage("AF", "584=q|585=" + type + "|" + bond + "|167=CORP");
+            dealer.expectMessage("39=1|911=1");
+        }
+    }
+
+    @Test
+    void aTradeCaptureRequestCanNameTheCounterpartysFirm() throws Exception {
+        String firm = "firm-" + dealerAccount;
+        String otherBond = venue.addInstrument();
+        String traderAccount = venue.addAccount(AccountRole.TRADER);
+        try (FixClient firmDealer = venue.logOn(0, venue.addAccount(AccountRole.DEALER, firm), "");
+                FixClient trader = venue.logOn(0, traderAccount, "")) {
+            firmDealer.sendRequest("D", "11=offer|54=2|40=2|44=99|38=900|" + otherBond);
+            firmDealer.expectMessage("150=0");
+            trader.sendRequest("D", "11=buy|54=1|40=2|44=99|38=10|59=3|" + otherBond);
+            String date = "|580=1|75=" + getField(trader.expectMessage("150=F"), 75);
+            trader.expectMessage("35=AE");
+
+            trader.sendMessage("AD", "568=firm|569=1|453=1|448=" + firm + "|447=D|452=1" + date);
+
+            trader.expectMessage("35=AQ|750=0");
+            trader.expectMessage("35=AE|568=firm|54=1|32=10");
+            trader.expectMessage("35=AQ|750=1|748=1");
         }
     }
 

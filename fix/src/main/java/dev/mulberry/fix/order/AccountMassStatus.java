@@ -26,7 +26,10 @@ import quickfix.field.NoPartyIDs;
 import quickfix.field.Text;
 import quickfix.field.TotNumReports;
 
-/** Answers an OrderMassStatusRequest from the venue's list of open requests, which covers all sessions and sites. */
+/**
+ * Answers an OrderMassStatusRequest from the venue's list of open requests, which covers all sessions and sites. The
+ * session's reports wait from the query until the end of the answer, so that none is followed by an older status.
+ */
 public final class AccountMassStatus {
     /** The MassStatusReqType "status for orders for a PartyID". */
     private static final String ONE_PARTY = "8";
@@ -34,14 +37,20 @@ public final class AccountMassStatus {
     private static final long REQUEST_HEAP_BYTES = 128;
 
     private final Session venue;
-    private final StepQueue steps;
+    private final StepQueue querySteps;
+    private final StepQueue reportSteps;
     private final MemoryBudget.Share memory;
     private final Consumer<OutboundMessage> output;
 
     public AccountMassStatus(
-            Session venue, StepQueue steps, MemoryBudget.Share memory, Consumer<OutboundMessage> output) {
+            Session venue,
+            StepQueue querySteps,
+            StepQueue reportSteps,
+            MemoryBudget.Share memory,
+            Consumer<OutboundMessage> output) {
         this.venue = venue;
-        this.steps = steps;
+        this.querySteps = querySteps;
+        this.reportSteps = reportSteps;
         this.memory = memory;
         this.output = output;
     }
@@ -50,20 +59,29 @@ public final class AccountMassStatus {
         return request.getText(MassStatusReqType.FIELD).equals(ONE_PARTY);
     }
 
-    /** Asks the venue only when the request's turn has come, so a session holds one list at a time. */
+    /** A session holds one list at a time, and its reports run between two answers. */
     public void onRequest(InboundMessage request) {
+        querySteps.addTask(() -> queueAnswer(request), request.estimateHeapBytes(), PagedTask.of(() -> {}));
+    }
+
+    /** Returns a future for the end of the answer. */
+    private CompletableFuture<Boolean> queueAnswer(InboundMessage request) {
+        CompletableFuture<Boolean> answered = new CompletableFuture<>();
         CompletableFuture<Boolean> started = new CompletableFuture<>();
         CompletableFuture<OpenRequestList> list = started.thenCompose(_ -> createFilter(request))
                 .thenCompose(filter -> venue.getReports().listOpenRequests(filter));
-        steps.addTask(
+        reportSteps.addTask(
                 () -> {
                     started.complete(true);
                     return list;
                 },
-                request.estimateHeapBytes(),
+                0,
                 PagedTask.createLazily(() -> list.isCompletedExceptionally()
-                        ? PagedTask.of(() -> rejectRequest(request, RequestRefusal.fromFailure(list.exceptionNow())))
-                        : reportRequests(request, list.join())));
+                                ? PagedTask.of(
+                                        () -> rejectRequest(request, RequestRefusal.fromFailure(list.exceptionNow())))
+                                : reportRequests(request, list.join()))
+                        .andThen(PagedTask.of(() -> answered.complete(true))));
+        return answered;
     }
 
     private CompletableFuture<ReportFilter> createFilter(InboundMessage request) {
@@ -74,8 +92,9 @@ public final class AccountMassStatus {
                     Answers.ONE_SECURITY,
                     Answers.ALL_ORDERS,
                     ONE_PARTY);
-            boolean hasSymbol = !request.getSymbol().isEmpty()
-                    || request.getText(MassStatusReqType.FIELD).equals(Answers.ONE_SECURITY);
+            boolean hasSymbol = ReportFilters.isStatusOfOneInstrument(request);
+            FieldRules.requireOnlyCriteria(
+                    request, hasSymbol, MassStatusReqID.FIELD, MassStatusReqType.FIELD, NoPartyIDs.FIELD);
             CompletableFuture<ReportFilter> filter = ReportFilters.parseFilter(venue, request, hasSymbol);
             if (AccountRoles.readsAllAccounts(venue.getLogon().role())
                     && !hasSymbol

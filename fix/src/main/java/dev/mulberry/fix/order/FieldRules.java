@@ -323,6 +323,20 @@ public final class FieldRules {
                         .equals(date));
     }
 
+    /**
+     * Refuses a query with a criterion that its answer would ignore. Descriptions of an instrument are no criteria if
+     * the query names that instrument.
+     */
+    static void requireOnlyCriteria(InboundFields query, boolean namesInstrument, int... supportedTags)
+            throws RequestRefusal {
+        BitSet tags = new BitSet();
+        IntStream.concat(
+                        IntStream.of(supportedTags),
+                        namesInstrument ? IntStream.of(INSTRUMENT_TAGS) : IntStream.of(Symbol.FIELD))
+                .forEach(tags::set);
+        query.requireOnlyTags(tags);
+    }
+
     private BitSet collectTags(int[] messageTags) {
         BitSet tags = new BitSet();
         List.of(INSTRUMENT_TAGS, COMMON_TAGS, messageTags)

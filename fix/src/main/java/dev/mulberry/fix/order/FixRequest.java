@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * @param terms null only for a mass cancel of every instrument, and for the kinds that are never sent
  * @param quotes the quote message that it answers, if any
  * @param refusal the answer to a client's request that was rejected
- * @param pendingEventId the event that reported an amend as pending, if any
+ * @param pendingEventId the event that reported an amend as pending, if any. For a cancel, the lost event that caused
+ *     it
  * @param acceptanceMicros when the acceptance of a mass cancel was reported to the client, or 0
  * @param initialAgeMicros the age of the client's message when the request was created
  * @param route that of the answer to an OrderMassCancelRequest
@@ -157,6 +158,10 @@ record FixRequest(
     /** Returns whether this is a cancel or mass cancel that no ClOrdID or QuoteID of the client names. */
     boolean isGatewayCancel() {
         return clOrdId.isEmpty() && (kind == Kind.CANCEL || (kind == Kind.MASS_CANCEL && quotes == null));
+    }
+
+    boolean cancelsLostOrder() {
+        return kind == Kind.CANCEL && pendingEventId != null;
     }
 
     boolean createsOrder() {

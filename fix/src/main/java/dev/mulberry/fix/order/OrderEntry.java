@@ -62,7 +62,16 @@ public final class OrderEntry {
 
     /** Call once a second, after the requests of earlier connections have been resumed. */
     public void runTimers() {
-        pendingQuotes.getReplacedSides().measureOverdueSides();
+        pendingQuotes.runTimers();
+        venue.getLostInstruments()
+                .checkInstruments(
+                        reportSteps,
+                        cancelId -> orders.findOpenRequest(cancelId).ifPresent(reports::endOrderOfLostInstrument));
+    }
+
+    /** Call after a resend, whose gap fills can have replaced the News about unreachable sites. */
+    public void repeatSiteNotices() {
+        sites.describeNotifiedSites().forEach(output);
     }
 
     /** Cancels all that the account has, without a request from the client. */

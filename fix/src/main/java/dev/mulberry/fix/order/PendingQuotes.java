@@ -67,6 +67,16 @@ final class PendingQuotes {
         return replacedSides;
     }
 
+    /** Call once a second. */
+    void runTimers() {
+        for (FixOrder side : replacedSides.pollStalledSides()) {
+            output.accept(Answers.describeOrder(side, ExecType.RESTATED)
+                    .set(ExecRestatementReason.FIELD, ExecRestatementReason.OTHER)
+                    .set(Text.FIELD, "ANSWER_PENDING: with earlier quotes, another site may fill more than the size"));
+        }
+        replacedSides.measureOverdueSides();
+    }
+
     void trackBatch(FixRequest row) {
         Batch batch = new Batch(row);
         List<QuoteBatch.Entry> entries = batch.getQuotes().entries();

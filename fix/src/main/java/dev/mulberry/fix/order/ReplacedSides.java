@@ -10,6 +10,7 @@ import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Side;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -40,6 +41,7 @@ final class ReplacedSides {
     /** Several round trips. */
     private static final long OVERDUE_MICROS = 500_000;
 
+    private static final int STALLED_SECONDS = 2;
     private static final int MAX_RUNNING_QUERY_COUNT = 32;
 
     private record Key(Instrument instrument, Side side) {
@@ -60,6 +62,11 @@ final class ReplacedSides {
 
         /** The last side whose size the total exposure has exceeded. The heal does not reduce it on its way down. */
         private long exceededSideId;
+
+        /** The side that the last call of {@link #pollStalledSides} found waiting, and how many calls in a row did. */
+        private long waitingSideId;
+
+        private int waitingSeconds;
     }
 
     private final Map<Key, Predecessors> predecessorsByKey = new HashMap<>();
@@ -199,6 +206,27 @@ final class ReplacedSides {
                 .filter(key -> streamOverdueSides(key).findAny().isPresent())
                 .forEach(dueKeys::add);
         startQueries();
+    }
+
+    /**
+     * Call once a second. Returns each live side once whose answer has outlasted a reduction's round trip, and so waits
+     * for the heal or the next quote.
+     */
+    List<FixOrder> pollStalledSides() {
+        List<FixOrder> stalledSides = new ArrayList<>();
+        predecessorsByKey.forEach((key, predecessors) -> {
+            FixOrder side =
+                    awaitedIdsByKey.containsKey(key) && !predecessors.exposures.isEmpty() ? findLastSide(key) : null;
+            if (side != null && side.isCurrentQuote() && !isWithinSize(side)) {
+                predecessors.waitingSeconds =
+                        predecessors.waitingSideId == side.id() ? predecessors.waitingSeconds + 1 : 1;
+                predecessors.waitingSideId = side.id();
+                if (predecessors.waitingSeconds == STALLED_SECONDS) {
+                    stalledSides.add(side);
+                }
+            }
+        });
+        return stalledSides;
     }
 
     private void trackPredecessor(FixOrder side) {

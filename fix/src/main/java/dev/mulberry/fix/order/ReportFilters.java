@@ -7,6 +7,7 @@ import dev.mulberry.fix.message.InboundMessage;
 import dev.mulberry.fix.message.RequestRefusal;
 import dev.mulberry.protocol.Reason;
 import java.util.concurrent.CompletableFuture;
+import quickfix.field.MassStatusReqType;
 import quickfix.field.NoPartyIDs;
 import quickfix.field.PartyID;
 import quickfix.field.PartyRole;
@@ -17,6 +18,12 @@ final class ReportFilters {
     private static final String ACCOUNT_ROLE = "24";
 
     private ReportFilters() {}
+
+    /** A Symbol narrows an OrderMassStatusRequest of any type. */
+    static boolean isStatusOfOneInstrument(InboundMessage request) {
+        return !request.getSymbol().isEmpty()
+                || request.getText(MassStatusReqType.FIELD).equals(Answers.ONE_SECURITY);
+    }
 
     static CompletableFuture<ReportFilter> parseFilter(Session venue, InboundMessage request, boolean hasSymbol)
             throws RequestRefusal {

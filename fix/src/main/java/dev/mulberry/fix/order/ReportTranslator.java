@@ -238,12 +238,16 @@ final class ReportTranslator {
                         pendingQuotes.applyReprice(order, report.requestId()),
                         request,
                         order.terms().withPriceAndQuantity(report.price(), report.quantity()));
-            case CANCEL_PENDING ->
-                onCancelPending(
-                        order.quote() != null && order.quote().cancelEventId() == null
-                                ? orders.saveOrder(order.withQuoteCancelEvent(report.eventId()))
-                                : order,
-                        request);
+            case CANCEL_PENDING -> {
+                // The cancel of an order's earlier version leaves its replacement live.
+                if (report.targetRequestId() == order.liveRequestId()) {
+                    onCancelPending(
+                            order.quote() != null && order.quote().cancelEventId() == null
+                                    ? orders.saveOrder(order.withQuoteCancelEvent(report.eventId()))
+                                    : order,
+                            request);
+                }
+            }
             case CANCELLED -> onCancelled(report, order, request);
             case IN_DOUBT -> {
                 restateOrder(order, report);
@@ -282,6 +286,20 @@ final class ReportTranslator {
             }
         }
         pendingQuotes.onOrderChanged(request.orderId());
+    }
+
+    /** A restore has removed the instrument together with the order, so no cancel of it can ever be accepted. */
+    void endOrderOfLostInstrument(FixRequest cancel) {
+        orders.closeRequest(cancel.id());
+        orders.findOrder(cancel.orderId()).filter(FixOrder::canFill).ifPresent(order -> {
+            sendAnswer(
+                    changeState(order, State.CANCELLED, ExecType.CANCELED).set(Text.FIELD, Reason.HISTORY_LOST),
+                    null,
+                    order);
+            orders.findPlacedReplace(order).ifPresent(placed -> rejectRequest(placed, Reason.TARGET_CLOSED, ""));
+        });
+        venue.takeWithdrawnAmend(cancel.id()).ifPresent(amend -> rejectRequest(amend, Reason.TARGET_CLOSED, ""));
+        pendingQuotes.onOrderChanged(cancel.orderId());
     }
 
     /**

@@ -84,13 +84,16 @@ final class RequestTranslator {
         try {
             RequestRefusal noOrders =
                     new RequestRefusal(OrdRejReason.UNKNOWN_ORDER, Reason.UNKNOWN_TARGET, "no order is open");
+            Instrument scope = parseScope(message, MassStatusReqType.FIELD);
+            boolean hasSymbol = ReportFilters.isStatusOfOneInstrument(message);
+            FieldRules.requireOnlyCriteria(message, hasSymbol, MassStatusReqID.FIELD, MassStatusReqType.FIELD);
             return new MassStatus(
                             orders,
                             message.getText(MassStatusReqID.FIELD),
                             memory,
                             report -> output.accept(report.reverseRoute(message)))
                     .reportOpenOrders(
-                            parseScope(message, MassStatusReqType.FIELD),
+                            hasSymbol ? message.parseInstrument(directory) : scope,
                             () -> output.accept(describeRefusal(message, noOrders)));
         } catch (RequestRefusal refusal) {
             return PagedTask.of(() -> output.accept(describeRefusal(message, refusal)));

@@ -15,14 +15,27 @@ import quickfix.field.Text;
 /** The sites that a dealer's site cannot reach, and the messages that tell the dealer. */
 final class SiteNotices {
     private final Set<Integer> unreachableSites = new TreeSet<>();
+    private final Set<Integer> notifiedSites = new TreeSet<>();
 
-    /** Returns the News about the change. No resend repeats it, because each logon gets the current state. */
+    /** Returns the News about the change. */
     OutboundMessage recordChange(int site, boolean reachable) {
         if (reachable) {
             unreachableSites.remove(site);
         } else {
             unreachableSites.add(site);
         }
+        notifiedSites.add(site);
+        return describeSite(site);
+    }
+
+    /** Returns the latest News about each site that has had one on this connection. */
+    List<OutboundMessage> describeNotifiedSites() {
+        return notifiedSites.stream().map(this::describeSite).toList();
+    }
+
+    /** The News is not stored, because a resend would bring an earlier connection's outdated ones. */
+    private OutboundMessage describeSite(int site) {
+        boolean reachable = !unreachableSites.contains(site);
         String name = Protocol.formatSite(site);
         String text = reachable
                 ? "site " + name + " has caught up"

@@ -13,6 +13,8 @@ import dev.mulberry.fix.message.InboundFields;
 import dev.mulberry.fix.message.InboundMessage;
 import dev.mulberry.fix.message.OutboundMessage;
 import dev.mulberry.fix.message.RequestRefusal;
+import dev.mulberry.fix.recovery.ReportCursor;
+import dev.mulberry.protocol.AccountRoles;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TradeStatus;
@@ -72,14 +74,20 @@ public final class TradeCaptureRequests {
     }
 
     private final Session venue;
+    private final ReportCursor cursor;
     private final StepQueue steps;
     private final MemoryBudget.Share memory;
     private final Consumer<OutboundMessage> output;
     private boolean isAnswering;
 
     public TradeCaptureRequests(
-            Session venue, StepQueue steps, MemoryBudget.Share memory, Consumer<OutboundMessage> output) {
+            Session venue,
+            ReportCursor cursor,
+            StepQueue steps,
+            MemoryBudget.Share memory,
+            Consumer<OutboundMessage> output) {
         this.venue = venue;
+        this.cursor = cursor;
         this.steps = steps;
         this.memory = memory;
         this.output = output;
@@ -205,7 +213,9 @@ public final class TradeCaptureRequests {
         }
 
         private void reportSide(Trade trade, Side side, Party party, long requestId, Party counterparty) {
-            if (trade.status() != TradeStatus.BUSTED && filter.join().selectsParty(party)) {
+            // A bust can be reported between the read of a page and its turn.
+            boolean isBusted = trade.status() == TradeStatus.BUSTED || cursor.isBustRecorded(trade.fillId());
+            if (!isBusted && isSelectedSide(party, counterparty)) {
                 reportCount++;
                 Fill fill = new Fill(
                         trade.fillId(),
@@ -225,6 +235,15 @@ public final class TradeCaptureRequests {
                         .copyFields(request, TradeRequestID.FIELD)
                         .excludeFromResends());
             }
+        }
+
+        /** Once the account is fixed, by the reader's role or by name, a firm can also name its counterparty. */
+        private boolean isSelectedSide(Party party, Party counterparty) {
+            ReportFilter selection = filter.join();
+            boolean isAccountFixed = !selection.account().isEmpty()
+                    || !AccountRoles.readsAllAccounts(venue.getLogon().role());
+            boolean namesCounterparty = isAccountFixed && selection.firm().equals(counterparty.firm());
+            return (namesCounterparty ? selection.withFirm("") : selection).selectsParty(party);
         }
 
         private void finish() {

@@ -42,6 +42,7 @@ final class VenueRequests {
     private final GroupCommit commit;
     private final MemoryBudget.Share memory;
     private final MassCancelRepeats massCancelRepeats;
+    private final LostInstruments lostInstruments;
     private final Set<Long> unacknowledgedIds = new HashSet<>();
     private final Set<Long> resentRequestIds = new HashSet<>();
     private final Map<Long, Long> withdrawnAmendIdsByCancelId = new HashMap<>();
@@ -53,11 +54,16 @@ final class VenueRequests {
         this.commit = commit;
         this.memory = memory;
         this.massCancelRepeats = new MassCancelRepeats(venue, orders, commit);
+        this.lostInstruments = new LostInstruments(venue);
         this.lastRequestId = orders.getLastRequestId();
     }
 
     LogonDetails getLogon() {
         return venue.getLogon();
+    }
+
+    LostInstruments getLostInstruments() {
+        return lostInstruments;
     }
 
     boolean isDealer() {
@@ -210,6 +216,9 @@ final class VenueRequests {
             if (request.kind() == Kind.CANCEL || request.kind() == Kind.REPLACE) {
                 orderIdsWithCancel.add(request.orderId());
             }
+            if (request.cancelsLostOrder()) {
+                lostInstruments.trackCancel(request);
+            }
             if (request.kind() == Kind.REPLACE) {
                 orders.findOrder(request.orderId()).ifPresent(this::abortReplacement);
             }
@@ -286,12 +295,13 @@ final class VenueRequests {
 
     /**
      * Settles an amend whose outcome is unknown, by cancelling its posting. Rejecting it would tell the dealer that the
-     * old terms stand. It stays open meanwhile, so that a restart settles it again.
+     * old terms stand. It stays open meanwhile, so that a restart settles it again. Returns the cancel's id.
      */
-    void withdrawAmend(FixRequest amend) {
-        orders.findOrder(amend.orderId())
-                .ifPresent(order -> withdrawnAmendIdsByCancelId.put(
-                        sendRequest(Kind.CANCEL, "", order, order.terms()), amend.id()));
+    Optional<Long> withdrawAmend(FixRequest amend) {
+        Optional<Long> cancelId =
+                orders.findOrder(amend.orderId()).map(order -> sendRequest(Kind.CANCEL, "", order, order.terms()));
+        cancelId.ifPresent(id -> withdrawnAmendIdsByCancelId.put(id, amend.id()));
+        return cancelId;
     }
 
     /**
@@ -313,20 +323,27 @@ final class VenueRequests {
         return orders.scanOpenOrders(order -> {
                     boolean cancelMayBeLost = order.state() == FixOrder.State.PENDING_CANCEL
                             && order.terms().instrument().shard() == shard;
-                    if (cancelMayBeLost || (order.termsEventId() != null && isLost.test(order.termsEventId()))) {
+                    if (order.termsEventId() != null && isLost.test(order.termsEventId())) {
+                        recordLostEvent(sendRequest(Kind.CANCEL, "", order, order.terms()), order.termsEventId());
+                    } else if (cancelMayBeLost) {
                         cancelOrder(order);
                     }
                 })
                 .andThen(orders.scanOpenRequests(request -> {
-                    if (request.kind() == Kind.AMEND
-                            && Optional.ofNullable(request.pendingEventId())
-                                    .or(() ->
-                                            orders.findOrder(request.orderId()).map(FixOrder::termsEventId))
-                                    .filter(isLost)
-                                    .isPresent()) {
-                        withdrawAmend(request);
+                    if (request.kind() == Kind.AMEND) {
+                        Optional.ofNullable(request.pendingEventId())
+                                .or(() -> orders.findOrder(request.orderId()).map(FixOrder::termsEventId))
+                                .filter(isLost)
+                                .ifPresent(lostEvent -> withdrawAmend(request)
+                                        .ifPresent(cancelId -> recordLostEvent(cancelId, lostEvent)));
                     }
                 }));
+    }
+
+    private void recordLostEvent(long cancelId, EventId lostEvent) {
+        FixRequest cancel = orders.findRequest(cancelId).orElseThrow().withPendingEvent(lostEvent);
+        orders.addRequest(cancel);
+        lostInstruments.trackCancel(cancel);
     }
 
     private void storeAndSend(FixRequest request) {

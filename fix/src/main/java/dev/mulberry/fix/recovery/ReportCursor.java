@@ -102,10 +102,13 @@ public final class ReportCursor {
     public boolean recordBust(FillBust bust) {
         EventId eventId = bust.eventId();
         advanceSeen(eventId.shard(), eventId.origin(), eventId.position());
-        String name = BUSTED_PREFIX + bust.fillId();
-        boolean isNew = properties.readText(name).isEmpty();
-        properties.writeText(name, eventId.toString());
+        boolean isNew = !isBustRecorded(bust.fillId());
+        properties.writeText(BUSTED_PREFIX + bust.fillId(), eventId.toString());
         return isNew;
+    }
+
+    public boolean isBustRecorded(EventId fillId) {
+        return properties.readText(BUSTED_PREFIX + fillId).isPresent();
     }
 
     /** Records that the client is sent {@code book}, so that no later connection sends it an older one. */

@@ -66,9 +66,13 @@ public final class Database implements AutoCloseable {
         this.file = file;
         this.readOnly = readOnly;
         try {
-            connection = DriverManager.getConnection(
-                    "jdbc:sqlite:" + file.toUri()
-                            + "?journal_mode=WAL&synchronous=FULL&fullfsync=true&cache_size=-65536&jdbc.get_generated_keys=false");
+            connection = DriverManager.getConnection("jdbc:sqlite:" + file.toUri()
+                    + "?journal_mode=WAL&synchronous=FULL&cache_size=-65536&jdbc.get_generated_keys=false");
+            try (var statement = connection.createStatement()) {
+                // The driver has no URL parameter for it. Without it, a sync on macOS leaves the data in the drive's
+                // cache.
+                statement.execute("PRAGMA fullfsync = ON");
+            }
             connection.setAutoCommit(false);
         } catch (SQLException e) {
             throw new IOException("cannot open " + file + ": " + e.getMessage(), e);

@@ -8,6 +8,7 @@ import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.EventId;
 import dev.mulberry.client.model.LogonDetails;
 import dev.mulberry.client.model.MassCancel;
+import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.PostingQuota;
 import dev.mulberry.client.model.Report;
@@ -66,6 +67,7 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
     private Duration lastSentAge = Duration.ZERO;
     private long lastPosition;
     private int site;
+    private boolean areInstrumentsRemoved;
     private List<Integer> pendingSites = List.of();
 
     OrderEntryFixture(Path directory, AccountRole role) throws IOException {
@@ -233,6 +235,10 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
         lastPosition = LogPosition.pack(LogPosition.getIncarnation(lastPosition) + 1, 0);
     }
 
+    void removeInstruments() {
+        areInstrumentsRemoved = true;
+    }
+
     void loseHistoryAfter(EventId lastSurvivor) {
         runStep(() -> PagedTasks.runAllPages(orderEntry.getReports().onHistoryLost(lastSurvivor)));
     }
@@ -260,6 +266,9 @@ final class OrderEntryFixture implements VenueSession, AutoCloseable {
 
     @Override
     public CompletableFuture<List<Report>> getRequestStatus(Instrument instrument, long requestId) {
+        if (areInstrumentsRemoved) {
+            return CompletableFuture.failedFuture(new MulberryException(Reason.UNKNOWN_INSTRUMENT, ""));
+        }
         return CompletableFuture.completedFuture(loggedReportsByRequestId.getOrDefault(requestId, List.of()));
     }
 

@@ -287,6 +287,35 @@ class QuoteOutcomeTest extends OrderEntryTestBase {
     }
 
     @Test
+    void aSideEndsIfARestoreHasRemovedItsInstrument() throws IOException {
+        EventId lastSurvivor = session.getLastEventId();
+        Post bid = sendAcceptedQuote("55=BOND");
+        session.loseHistoryAfter(lastSurvivor);
+        takeCancel(bid);
+        session.runTimers();
+        session.expectMessages();
+        session.removeInstruments();
+
+        session.restartGateway();
+        session.runTimers();
+
+        session.expectMessages("150=4|11=first|58=HISTORY_LOST");
+    }
+
+    /** A site that has not heard of the instrument yet gives that answer too, while the side is live at another. */
+    @Test
+    void aSideThatWasNotLostStaysOpenIfItsInstrumentIsUnknown() {
+        Post bid = sendAcceptedQuote("55=BOND");
+        session.receiveQuote("Z", "117=cancel|298=1|295=1|55=BOND");
+
+        session.rejectRequest(takeCancel(bid), Reason.UNKNOWN_INSTRUMENT);
+        session.removeInstruments();
+        session.runTimers();
+
+        session.expectMessages();
+    }
+
+    @Test
     void aSuspensionIsReportedOnlyOfALiveSide() {
         Post bid = sendAcceptedQuote("55=BOND");
         session.deliverReport(bid, ReportType.SUSPENDED);

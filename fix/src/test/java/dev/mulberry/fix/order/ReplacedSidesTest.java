@@ -226,6 +226,22 @@ class ReplacedSidesTest extends OrderEntryTestBase {
     }
 
     @Test
+    void aSideWhoseAnswerWaitsForTheHealIsReportedAsLiveOnce() {
+        replaceFirstQuote(900);
+        session.runTimers(2);
+        session.deliverReport(session.takeRequest(Amend.class), ReportType.AMEND_PENDING);
+
+        for (int second = 0; second < 4; second++) {
+            session.runTimers(2);
+        }
+
+        assertThat(session.takeAllMessages())
+                .singleElement()
+                .asString()
+                .contains("150=D", "11=second", "58=ANSWER_PENDING");
+    }
+
+    @Test
     void aSideWhoseReductionIsRefusedIsCancelled() {
         Post secondBid = replaceFirstQuote(900);
         session.runTimers(2);

@@ -57,6 +57,20 @@ class TraderReplaceTest extends OrderEntryTestBase {
     }
 
     @Test
+    void aLateCancelOfTheReplacedVersionLeavesTheReplacementLive() {
+        Order replacement = placeReplacement();
+        session.deliverReport(replacement, ReportType.RESTING);
+        session.expectMessages("150=5");
+        Cancel operatorCancel = new Cancel(1, order.instrument(), order.requestId());
+
+        session.deliverReport(operatorCancel, ReportType.CANCEL_PENDING);
+        session.deliverReport(operatorCancel, ReportType.CANCELLED);
+        session.deliverFill(replacement, 10);
+
+        session.expectMessages("150=F|39=1");
+    }
+
+    @Test
     void aReplaceWhoseCancelTookOver30SecondsIsNotPlaced() {
         session.advanceClock(Duration.ofSeconds(31));
 

@@ -62,6 +62,16 @@ class StoreTest {
     }
 
     @Test
+    void syncsThroughTheDrivesCache() throws IOException {
+        try (Database database = Database.openForWriting(directory.resolve("sessions.db"))) {
+            assertThat(database.queryRows(row -> row.getInt(1), "PRAGMA fullfsync"))
+                    .containsExactly(1);
+            assertThat(database.queryRows(row -> row.getInt(1), "PRAGMA synchronous"))
+                    .containsExactly(2);
+        }
+    }
+
+    @Test
     void makesAnExistingDirectoryPrivate() throws IOException {
         Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
 

@@ -1,0 +1,17 @@
+# A FIX mass status showed a cancelled order as open
+
+An independent tester (a model) found it in 0.7.0, without a fault. A dealer with 600 postings sent a mass status of type 8, and 20 cancels. In 6 of 10 answers, a status with LeavesQty 1000 followed the 150=4 of its order.
+
+**Cause.** The venue's list was paged out from the background queue, and later reports overtook it. Likewise a TradeCaptureReportRequest could send a trade after its bust.
+
+**Fix.** The query and its answer are one task in the session's queue of reports. A trade is left out if the session has recorded its bust.
+
+| Option not taken | Why |
+|---|---|
+| Read each order from the gateway's store again | It has neither other sessions' orders nor those of a drop copy |
+| Add later fills to the list | The list has no position, so it may contain them already |
+| Query each overtaken request again | One that has ended has no final status, and TotNumReports has been sent |
+
+**Cost.** The session's reports wait for its own query and list, which is until the query's timeout if a shard has no leader. Its requests, and other sessions, do not wait.
+
+**Test.** `VenueReportsTest.noStatusIsOlderThanAReportBeforeIt`. The case of the bust has no test.
