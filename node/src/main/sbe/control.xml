@@ -1,6 +1,6 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="dev.mulberry.node.control.codec" id="8"
-                   version="4" byteOrder="littleEndian"
+                   version="5" byteOrder="littleEndian"
                    description="Changes to reference data, their exchange, and operator commands between nodes">
   <types>
     <composite name="messageHeader">
@@ -134,6 +134,8 @@
   </sbe:message>
 
   <sbe:message name="DefineRiskRules" id="60" sinceVersion="4" description="Takes effect with PublishDefinitions">
+    <field name="priceTypeStartNanos" id="6" type="int64" presence="optional" sinceVersion="5"
+           description="Earlier trades keep their price type. Without it, the new types apply to all trades"/>
     <group name="instruments" id="1">
       <field name="instrumentId" id="2" type="int32"/>
       <field name="priceBandPercent" id="3" type="int64" description="Scaled like a price"/>

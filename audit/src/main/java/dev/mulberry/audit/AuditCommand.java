@@ -147,6 +147,7 @@ public final class AuditCommand implements Callable<Integer> {
     public static int runCommand(String[] arguments) {
         ProcessLog.setLevel("quickfixj", Level.WARN);
         return new CommandLine(new AuditCommand())
+                .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .execute(arguments);
     }

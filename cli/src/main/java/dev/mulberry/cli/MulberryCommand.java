@@ -125,6 +125,7 @@ public final class MulberryCommand {
     private static CommandLine createCommandLine(boolean writesToPipe) {
         MulberryCommand command = new MulberryCommand();
         return new CommandLine(command)
+                .setExpandAtFiles(false)
                 .registerConverter(Instant.class, new TimeConverter())
                 .registerConverter(Currency.class, MulberryCommand::parseCurrency)
                 .setCaseInsensitiveEnumValuesAllowed(true)

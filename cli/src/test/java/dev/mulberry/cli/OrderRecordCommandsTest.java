@@ -29,6 +29,14 @@ class OrderRecordCommandsTest extends SmallClusterFixture {
     }
 
     @Test
+    void textIsRecordedAsGivenAndStartsNoFormula() throws Exception {
+        String text = "@" + writeFile("contents-of-the-file");
+        runAs("other", "order SPLIT --side buy --price 1 --quantity 1 --client-order-id " + text + " --parties x;=1+1");
+
+        assertThat(Files.readString(waitUntilStable())).contains(",'" + text + ",,x;'=1+1,");
+    }
+
+    @Test
     void explainAndTheExportStateTheTermsAndWhyEachFillGotItsPrice() throws Exception {
         runAs("bank", "post PRICED --side sell --price 100 --quantity 300 --request-id 1 --client-order-id quote-1");
         runAs("bank", "post PRICED --side sell --price 100.04 --quantity 900 --request-id 2");

@@ -66,7 +66,7 @@ class ReportCommandsTest extends SmallClusterFixture {
         assertThat(exportTrades("fund-1", "--instrument TRADED"))
                 .containsExactly(rows.getFirst().replace(",bank,", ",,"));
         assertThat(exportTrades("solo", "--firm Acme")).isEmpty();
-        commands.assertFails("trades export " + nameFile() + " --firm acme", "there is no firm 'acme'");
+        commands.assertFails("trades export " + nameFile() + " --firm acne", "there is no firm 'acne'");
         commands.assertFails("trades export " + nameFile() + " --for fund-1" + formatLogon("solo"), "NOT_PERMITTED");
 
         assertThat(runAs("auditor", "positions --instrument TRADED --by firm --firm Acme --json"))

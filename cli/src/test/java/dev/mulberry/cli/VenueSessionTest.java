@@ -27,6 +27,7 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -228,7 +229,7 @@ class VenueSessionTest {
         runSuccessfully(load + " --secrets-output " + generatedFile);
         Path firstFile = writeFile(
                 "first",
-                ReferenceFiles.readAccounts(generatedFile, List.of(), _ -> {})
+                ReferenceFiles.readAccounts(generatedFile, List.of(), Map.of(), _ -> {})
                         .getFirst()
                         .secret());
         runSuccessfully(order + firstFile);

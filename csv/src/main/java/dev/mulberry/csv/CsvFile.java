@@ -5,6 +5,7 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -87,7 +89,9 @@ public final class CsvFile {
                 Stream.concat(requiredColumns.stream(), optionalColumns.stream().map(CsvFile::normalizeColumn))
                         .toList());
         AtomicBoolean hasLowerCaseKeys = new AtomicBoolean();
-        readRecords(file, header, row -> {
+        Supplier<DecimalMarks> marks = readMarksLazily(file, header);
+        readRecords(file, header, marks, row -> {
+            row.requireValidEncoding();
             row.requireNamedValues();
             row.requireUnsplitNumbers();
             handler.accept(row);
@@ -96,7 +100,7 @@ public final class CsvFile {
             }
             return true;
         });
-        return checkRowsAboveHeader(file, header, hasLowerCaseKeys.get(), requiredColumns.size(), handler);
+        return checkRowsAboveHeader(file, header, marks, hasLowerCaseKeys.get(), requiredColumns.size(), handler);
     }
 
     /**
@@ -104,7 +108,12 @@ public final class CsvFile {
      * each skipped row.
      */
     private static List<String> checkRowsAboveHeader(
-            Path file, Header header, boolean hasLowerCaseKeys, int requiredColumnCount, Consumer<CsvRow> handler)
+            Path file,
+            Header header,
+            Supplier<DecimalMarks> marks,
+            boolean hasLowerCaseKeys,
+            int requiredColumnCount,
+            Consumer<CsvRow> handler)
             throws IOException {
         try (CsvReader<CsvRecord> reader = openReader(file, header.separator())) {
             List<CsvRecord> records = reader.stream()
@@ -118,7 +127,7 @@ public final class CsvFile {
                 boolean adjoinsHeader = record.getStartingLineNumber() + records.size() - index == header.lineNumber();
                 boolean mayBeData = values.size() > 1
                         || (values.size() == 1 && adjoinsHeader && !isTitle(values.getFirst(), hasLowerCaseKeys));
-                if (mayBeData && isAccepted(record, header, handler)) {
+                if (mayBeData && isAccepted(record, header, marks, handler)) {
                     throw new IllegalArgumentException(formatError(
                             file,
                             record.getStartingLineNumber(),
@@ -157,9 +166,10 @@ public final class CsvFile {
         return value.startsWith(SEPARATOR_HINT) || (!hasLowerCaseKeys && HAS_LOWER_CASE_WORD.test(value));
     }
 
-    private static boolean isAccepted(CsvRecord record, Header header, Consumer<CsvRow> handler) {
+    private static boolean isAccepted(
+            CsvRecord record, Header header, Supplier<DecimalMarks> marks, Consumer<CsvRow> handler) {
         try {
-            handler.accept(new CsvRow(header, record.getStartingLineNumber(), record.getFields()));
+            handler.accept(new CsvRow(header, marks, record.getStartingLineNumber(), record.getFields()));
             return true;
         } catch (IllegalArgumentException e) {
             return false;
@@ -171,7 +181,8 @@ public final class CsvFile {
      * returns false.
      */
     public static void scanRows(Path file, List<String> requiredColumns, Predicate<CsvRow> handler) throws IOException {
-        readRecords(file, findHeader(file, requiredColumns, List.of()), handler);
+        Header header = findHeader(file, requiredColumns, List.of());
+        readRecords(file, header, readMarksLazily(file, header), handler);
     }
 
     /**
@@ -199,12 +210,40 @@ public final class CsvFile {
         return foundAliases.getFirst();
     }
 
-    private static void readRecords(Path file, Header header, Predicate<CsvRow> handler) throws IOException {
+    /** Most files have no ambiguous number, and need no second pass. */
+    private static Supplier<DecimalMarks> readMarksLazily(Path file, Header header) {
+        List<DecimalMarks> result = new ArrayList<>();
+        return () -> {
+            if (result.isEmpty()) {
+                result.add(readMarks(file, header));
+            }
+            return result.getFirst();
+        };
+    }
+
+    private static DecimalMarks readMarks(Path file, Header header) {
+        DecimalMarks marks = new DecimalMarks(header.separator());
+        try (CsvReader<CsvRecord> reader = openReader(file, header.separator())) {
+            for (CsvRecord record : reader) {
+                if (record.getStartingLineNumber() > header.lineNumber()) {
+                    for (int index = 0; index < record.getFieldCount(); index++) {
+                        marks.addField(index, CsvRow.stripField(record.getField(index)));
+                    }
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return marks;
+    }
+
+    private static void readRecords(Path file, Header header, Supplier<DecimalMarks> marks, Predicate<CsvRow> handler)
+            throws IOException {
         try (CsvReader<CsvRecord> reader = openReader(file, header.separator())) {
             for (CsvRecord record : reader) {
                 if (record.getStartingLineNumber() > header.lineNumber()
                         && !isFormatting(record, header)
-                        && !handleRecord(file, header, record, handler)) {
+                        && !handleRecord(file, header, marks, record, handler)) {
                     return;
                 }
             }
@@ -216,9 +255,10 @@ public final class CsvFile {
         }
     }
 
-    private static boolean handleRecord(Path file, Header header, CsvRecord record, Predicate<CsvRow> handler) {
+    private static boolean handleRecord(
+            Path file, Header header, Supplier<DecimalMarks> marks, CsvRecord record, Predicate<CsvRow> handler) {
         try {
-            return handler.test(new CsvRow(header, record.getStartingLineNumber(), record.getFields()));
+            return handler.test(new CsvRow(header, marks, record.getStartingLineNumber(), record.getFields()));
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(
                     formatError(file, record.getStartingLineNumber(), String.valueOf(e.getMessage())), e);

@@ -6,7 +6,9 @@ import java.util.regex.Pattern;
 /** Recognizes the thousands separators of all common locales. */
 final class DigitGroups {
     private static final Pattern GROUPED_NUMBER =
-            Pattern.compile("(?<integer>[+-]?[1-9]\\d{0,2}(?<mark>[,.' \u2019\u202f])\\d{3}(\\k<mark>\\d{3})*)"
+            Pattern.compile("(?<integer>[+-]?[1-9]\\d{0,2}(?<mark>[,.' \u2019])(\\d{3}(\\k<mark>\\d{3})*"
+                    // India groups the higher digits in pairs.
+                    + "|(?<=^[+-]?\\d{1,2},)(\\d\\d,)+\\d{3}))"
                     + "(?<fraction>(?!\\k<mark>)[.,]\\d+)?");
     private static final Pattern AMBIGUOUS_NUMBER = Pattern.compile("[+-]?[1-9]\\d{0,2}[.,]\\d{3}");
 

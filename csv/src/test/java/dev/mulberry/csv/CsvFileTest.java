@@ -51,8 +51,16 @@ class CsvFileTest {
             , | 1E+06          | 2          | 1000000 at 2
             , | 2.5e6          | 2          | 2500000 at 2
             ; | 5.000.000      | 1.000,25   | 5000000 at 1000.25
-            ; | 5,000,000      | 99,875     | 5000000 at 99.875
+            ; | 5,000,000      | 99,5       | 5000000 at 99.5
+            ; | 5.000.000      | 99,875     | 5000000 at 99.875
             ; | 1.000,00       | 2          | 1000 at 2
+            , | 5.0E7          | 98.19999999999999 | 50000000 at 98.2
+            , | 1.2345E11      | 0.30000000000000004 | 123450000000 at 0.3
+            , | 5.0E+07        | 33.333333333333336 | 50000000 at 33.333333333333336
+            , | 5000000.000000 | 2          | 5000000 at 2
+            , | 1100000.0000000002 | 2      | 1100000 at 2
+            , | "50,00,000"    | 2          | 5000000 at 2
+            ; | 1\u2009000     | \u200e2\u200b | 1000 at 2
             ; | 1'000          | 2          | 1000 at 2
             ; | 1\u00a0000     | 2          | 1000 at 2
             ; | 1\u202f000     | 2          | 1000 at 2
@@ -61,6 +69,54 @@ class CsvFileTest {
         String text = "lot_size" + separator + "price\n" + lotSize + separator + price;
 
         assertThat(readRows(text.getBytes(StandardCharsets.UTF_8))).containsExactly(expectedRow);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '~', quoteCharacter = '`', textBlock = """
+            ;  ~ 1.480     ~ 1.492,35   ~ 1   ~ 1480
+            ;  ~ 1.480     ~ 99.5       ~ 1   ~ 1.480
+            ;  ~ 1.480     ~ 2          ~ 0.5 ~ 1.480
+            ;  ~ 1,480     ~ 1,492.35   ~ 1   ~ 1480
+            ;  ~ 1,480     ~ 2          ~ 1   ~ 1.480
+            ,  ~ "1.480"   ~ "1.492,35" ~ 1   ~ 1480
+            ,  ~ "1,480"   ~ "1,492.35" ~ 1   ~ 1480
+            ,  ~ "1,480"   ~ "99,5"     ~ 1   ~ 1.480
+            ,  ~ 1.480     ~ 2.350      ~ 1   ~ 1.480
+            |  ~ 1.480     ~ 2.000.000  ~ 1   ~ 1480
+            ;  ~ 1.480     ~ 2.350      ~ 1   ~ ambiguous
+            ;  ~ 1.480     ~ 99,5       ~ 1   ~ ambiguous
+            ;  ~ 1,480     ~ 99.5       ~ 1   ~ ambiguous
+            ;  ~ 1.480     ~ 1.492,35   ~ 0.5 ~ ambiguous
+            |  ~ 1.480     ~ 2          ~ 2,5% ~ ambiguous
+            ,  ~ 1.480     ~ 2          ~ 5.000.000 ~ ambiguous
+            ;  ~ 1,480     ~ 2          ~ 5,000,000 ~ ambiguous
+            """)
+    void otherNumbersOfTheFileDecideAnAmbiguousMark(
+            String separator, String price, String laterPrice, String laterNote, String expectedPrice)
+            throws IOException {
+        byte[] content = ("lot_size~price~note\n7~" + price + "\n7~" + laterPrice + "~" + laterNote)
+                .replace("~", separator)
+                .getBytes(StandardCharsets.UTF_8);
+
+        if (expectedPrice.equals("ambiguous")) {
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> readRows(content))
+                    .withMessageContainingAll("line 2: price '" + price + "' is ambiguous", price + "0 or 1480");
+        } else {
+            assertThat(readRows(content)).startsWith("7 at " + expectedPrice);
+        }
+    }
+
+    @Test
+    void namesTheEncodingUnlessOnlyAnIgnoredColumnIsNotUtf8() throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("ansi.csv"), "symbol,issuer\nX,Z\u00fcrich", StandardCharsets.ISO_8859_1);
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> CsvFile.readRows(file, List.of("symbol"), List.of("issuer"), _ -> {}))
+                .withMessageContainingAll("line 2: issuer", "not valid UTF-8");
+        assertThat(CsvFile.readRows(file, List.of("symbol"), List.of(), List.of("issuer"), _ -> {}))
+                .isEmpty();
     }
 
     @Test

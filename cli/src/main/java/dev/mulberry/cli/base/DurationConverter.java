@@ -10,7 +10,7 @@ import picocli.CommandLine.TypeConversionException;
 
 /** Parses a duration such as {@code 500ms}, {@code 1.5s}, {@code 10m} or {@code 1h}. A bare number is in seconds. */
 public final class DurationConverter implements ITypeConverter<Duration> {
-    private static final Pattern SYNTAX = Pattern.compile("(\\d{1,6}(?:\\.\\d+)?) ?(ms|s|m|h|)");
+    private static final Pattern SYNTAX = Pattern.compile("(\\d{1,6}(?:\\.\\d+)?)\\h?(ms|s|m|h|)");
     private static final Map<String, Integer> MILLIS_BY_UNIT =
             Map.of("ms", 1, "", 1_000, "s", 1_000, "m", 60_000, "h", 3_600_000);
 

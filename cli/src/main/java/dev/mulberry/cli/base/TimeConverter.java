@@ -24,7 +24,7 @@ public final class TimeConverter implements ITypeConverter<Instant> {
 
     @Override
     public Instant convert(String text) {
-        String isoText = text.replace(' ', 'T');
+        String isoText = text.replaceAll("\\h", "T");
         try {
             // Only Instant accepts 24:00:00 and leap seconds, and only OffsetDateTime a time without seconds.
             return isoText.matches(".*T\\d\\d:\\d\\d:.*")

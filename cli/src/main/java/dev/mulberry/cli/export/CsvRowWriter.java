@@ -2,6 +2,7 @@ package dev.mulberry.cli.export;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import de.siegmar.fastcsv.writer.CsvWriter;
+import dev.mulberry.csv.CsvText;
 import dev.mulberry.engine.event.EventField;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -50,11 +51,6 @@ final class CsvRowWriter implements RowWriter {
                             "note"))
             .toList();
 
-    /**
-     * A spreadsheet evaluates a cell that starts with one of these. The apostrophe is here to keep escaping reversible.
-     */
-    private static final String ESCAPED_PREFIXES = "=+-@\t\r'";
-
     private static final ObjectMapper JSON = new ObjectMapper();
 
     private final StringWriter text = new StringWriter();
@@ -95,7 +91,7 @@ final class CsvRowWriter implements RowWriter {
 
     private static String formatCell(Object value) throws IOException {
         if (value instanceof String cell) {
-            return !cell.isEmpty() && ESCAPED_PREFIXES.indexOf(cell.charAt(0)) >= 0 ? "'" + cell : cell;
+            return CsvText.escapeFormula(cell);
         }
         return value instanceof Number ? value.toString() : JSON.writeValueAsString(value);
     }

@@ -4,11 +4,11 @@ import dev.mulberry.client.model.CounterpartyDefinition;
 import dev.mulberry.csv.CsvFile;
 import dev.mulberry.csv.CsvRow;
 import dev.mulberry.node.control.AccountRow;
+import dev.mulberry.node.reference.FirmNames;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Protocol;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,14 +26,12 @@ public final class CounterpartyFile {
     private static final Set<String> TRUE_WORDS = Set.of("true", "yes", "y", "1");
     private static final Set<String> FALSE_WORDS = Set.of("false", "no", "n", "0");
 
-    /** No two firms differ only in letter case. */
-    private final Map<String, String> firmsByLowerCaseName = new HashMap<>();
-
+    private final FirmNames firmNames = new FirmNames();
     private final Set<String> dealerFirms = new HashSet<>();
 
     public CounterpartyFile(List<AccountRow> accounts) {
         for (AccountRow account : accounts) {
-            firmsByLowerCaseName.put(account.firm().toLowerCase(Locale.ROOT), account.firm());
+            firmNames.addName(account.firm());
             if (account.role() == AccountRole.DEALER) {
                 dealerFirms.add(account.firm());
             }
@@ -78,8 +76,8 @@ public final class CounterpartyFile {
 
     private String findFirm(CsvRow row, String column) {
         String name = row.getRequiredText(column);
-        String firm = firmsByLowerCaseName.get(name.toLowerCase(Locale.ROOT));
-        if (firm == null) {
+        String firm = firmNames.findName(name);
+        if (firm == null || firm.isEmpty()) {
             throw new IllegalArgumentException(
                     column + " '" + name + "' is not the firm of any account; mulberry accounts list shows the firms");
         }

@@ -9,7 +9,7 @@ import dev.mulberry.csv.CsvRow;
 import dev.mulberry.csv.SpreadsheetArtifacts;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.node.reference.Account;
-import dev.mulberry.node.reference.Firm;
+import dev.mulberry.node.reference.FirmNames;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.AccountRoles;
 import dev.mulberry.protocol.Instrument;
@@ -109,8 +109,20 @@ public final class ReferenceFiles {
         return secrets.stream().findFirst();
     }
 
+    /**
+     * Returns the accounts, with one spelling of each firm. The venue checks firms too, but only within each command of
+     * a large file, and not in a dry run.
+     *
+     * @param existingFirms the firm of each account that the venue has, by the account's name
+     */
     public static List<AccountDefinition> readAccounts(
-            Path file, List<String> ignoredColumns, Consumer<String> noteOutput) throws IOException {
+            Path file, List<String> ignoredColumns, Map<String, String> existingFirms, Consumer<String> noteOutput)
+            throws IOException {
+        FirmNames firmNames = new FirmNames();
+        existingFirms.values().stream()
+                .distinct()
+                .filter(firm -> !firm.isEmpty())
+                .forEach(firmNames::addName);
         Map<String, AccountDefinition> accountsByName = new LinkedHashMap<>();
         List<String> notes = CsvFile.readRows(
                 file,
@@ -118,7 +130,7 @@ public final class ReferenceFiles {
                 List.of(SECRET, MAX_QUANTITY, MAX_RATE, SUSPEND_AFTER, FIRM),
                 ignoredColumns,
                 row -> {
-                    AccountDefinition account = parseAccount(row.withRedactedErrors());
+                    AccountDefinition account = parseAccount(row.withRedactedErrors(), existingFirms, firmNames);
                     if (accountsByName.put(account.name(), account) != null) {
                         throw new IllegalArgumentException("account " + account.name() + " is listed twice");
                     }
@@ -167,7 +179,7 @@ public final class ReferenceFiles {
         }
     }
 
-    private static AccountDefinition parseAccount(CsvRow row) {
+    private static AccountDefinition parseAccount(CsvRow row, Map<String, String> existingFirms, FirmNames firmNames) {
         AccountRole role = row.getChoice(ROLE, AccountRoles.ALL);
         String name = row.getRequiredText(ACCOUNT);
         if (!Account.NAME.matcher(name).matches()) {
@@ -182,15 +194,29 @@ public final class ReferenceFiles {
                 parseLimit(row, MAX_QUANTITY, Long.MAX_VALUE),
                 parseLimit(row, MAX_RATE, Integer.MAX_VALUE),
                 parseLimit(row, SUSPEND_AFTER, Integer.MAX_VALUE),
-                row.hasValue(FIRM) ? parseFirm(row.getText(FIRM), role) : "");
+                row.hasValue(FIRM)
+                        ? parseFirm(row.getText(FIRM), role, existingFirms.getOrDefault(name, ""), firmNames)
+                        : "");
     }
 
-    private static String parseFirm(String firm, AccountRole role) {
+    private static String parseFirm(String spelling, AccountRole role, String currentFirm, FirmNames firmNames) {
         if (AccountRoles.readsAllAccounts(role)) {
             throw new IllegalArgumentException(
                     "an operator or viewer reads the data of every firm, so its firm must be empty");
         }
-        return Firm.requireValidName(firm);
+        Optional<String> artifact = SpreadsheetArtifacts.describeOptionalNameArtifact(spelling);
+        if (artifact.isPresent() && firmNames.findName(spelling) == null) {
+            // The field may be a secret.
+            throw new IllegalArgumentException("firm looks like " + artifact.get()
+                    + ", and would join its accounts for good; leave the cell empty, or write the firm's full name");
+        }
+        String firm = firmNames.resolveName(spelling, currentFirm);
+        if (!currentFirm.isEmpty() && !firm.equals(currentFirm)) {
+            throw new IllegalArgumentException("the account has the firm '" + currentFirm
+                    + "', which cannot change to '" + firm + "'; disable the account and create another");
+        }
+        firmNames.addName(firm);
+        return firm;
     }
 
     static @Nullable Long parseLimit(CsvRow row, String column, long maxValue) {

@@ -1,11 +1,13 @@
 package dev.mulberry.cli.reference;
 
+import dev.mulberry.cli.base.PriceConverter;
 import dev.mulberry.client.model.RiskDefinition;
 import dev.mulberry.csv.CsvRow;
 import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.RiskRules;
 import dev.mulberry.protocol.Values;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.List;
 
 /** The columns of an instruments file or list that hold the {@link RiskRules}. */
@@ -22,7 +24,7 @@ public final class RiskColumns {
     static RiskDefinition parseRules(CsvRow row) {
         return new RiskDefinition(
                 row.hasValue(REFERENCE_PRICE)
-                        ? scaleDecimal(row, REFERENCE_PRICE, row.getDecimal(REFERENCE_PRICE), Long.MAX_VALUE)
+                        ? scaleDecimal(row, REFERENCE_PRICE, parsePrice(row), Long.MAX_VALUE)
                         : null,
                 row.hasValue(PRICE_BAND_PERCENT)
                         ? scaleDecimal(
@@ -44,13 +46,21 @@ public final class RiskColumns {
                 rules.formatPriceType());
     }
 
+    private static BigDecimal parsePrice(CsvRow row) {
+        return PriceConverter.parseThirtySeconds(row.getText(REFERENCE_PRICE))
+                .orElseGet(() -> row.getDecimal(REFERENCE_PRICE));
+    }
+
+    /** Rounds {@code value}, because neither the middle nor the width of a band needs to be exact. */
     private static Long scaleDecimal(CsvRow row, String column, BigDecimal value, long maxValue) {
-        if (value.signum() < 0
-                || value.compareTo(Prices.toDecimal(maxValue)) > 0
-                || value.stripTrailingZeros().scale() > Prices.DECIMALS) {
-            throw new IllegalArgumentException(column + " must be 0 (none) to " + Prices.format(maxValue)
-                    + ", with at most " + Prices.DECIMALS + " decimals: " + row.getText(column));
+        if (value.signum() < 0 || value.compareTo(Prices.toDecimal(maxValue)) > 0) {
+            throw new IllegalArgumentException(
+                    column + " must be 0 (none) to " + Prices.format(maxValue) + ": " + row.getText(column));
         }
-        return Prices.fromDecimal(value);
+        if (value.signum() > 0 && value.compareTo(Prices.toDecimal(1)) < 0) {
+            throw new IllegalArgumentException(
+                    column + " is 0 when it is rounded to " + Prices.DECIMALS + " decimals: " + row.getText(column));
+        }
+        return Prices.fromDecimal(value.stripTrailingZeros().setScale(Prices.DECIMALS, RoundingMode.HALF_EVEN));
     }
 }

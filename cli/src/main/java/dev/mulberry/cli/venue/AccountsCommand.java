@@ -138,7 +138,10 @@ public final class AccountsCommand {
         }
 
         private List<AccountDefinition> readFile(Map<String, AccountRow> existingByName) throws IOException {
-            List<AccountDefinition> accounts = ReferenceFiles.readAccounts(file, ignoredColumns, this::printNote);
+            Map<String, String> existingFirms =
+                    existingByName.values().stream().collect(Collectors.toMap(AccountRow::name, AccountRow::firm));
+            List<AccountDefinition> accounts =
+                    ReferenceFiles.readAccounts(file, ignoredColumns, existingFirms, this::printNote);
             Map<String, String> spellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
             existingByName.keySet().forEach(name -> spellings.put(name, name));
             for (AccountDefinition account : accounts) {
@@ -153,30 +156,7 @@ public final class AccountsCommand {
                             + existing.role() + ", which cannot change to " + account.role());
                 }
             }
-            requireConsistentFirms(accounts, existingByName);
             return accounts;
-        }
-
-        /** The venue checks this too, but only within each command of a large file, and not in a dry run. */
-        private void requireConsistentFirms(List<AccountDefinition> accounts, Map<String, AccountRow> existingByName) {
-            Map<String, String> spellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-            existingByName.values().forEach(account -> spellings.put(account.firm(), account.firm()));
-            for (AccountDefinition account : accounts) {
-                String spelling = spellings.computeIfAbsent(account.firm(), name -> name);
-                AccountRow existing = existingByName.get(account.name());
-                if (!spelling.equals(account.firm())) {
-                    throw new IllegalArgumentException(file + ": firm '" + account.firm() + "' differs from '"
-                            + spelling + "' only in letter case");
-                }
-                if (existing != null
-                        && !existing.firm().isEmpty()
-                        && !spelling.isEmpty()
-                        && !spelling.equals(existing.firm())) {
-                    throw new IllegalArgumentException(file + ": account " + account.name() + " has the firm '"
-                            + existing.firm() + "', which cannot change to '" + spelling
-                            + "'; disable the account and create another");
-                }
-            }
         }
 
         private static Map<String, AccountRow> indexAccounts(Session session) {

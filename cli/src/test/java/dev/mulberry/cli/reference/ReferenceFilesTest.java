@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReferenceFilesTest {
     private static final String CUSIPS = "037833100 912828U81 594918104 17275R102 38259P508";
@@ -91,7 +93,8 @@ class ReferenceFilesTest {
         Path file =
                 Files.writeString(instrumentDirectory.resolve("secrets.csv"), ReferenceFiles.formatAccounts(accounts));
 
-        assertThat(ReferenceFiles.readAccounts(file, List.of(), _ -> {})).isEqualTo(accounts);
+        assertThat(ReferenceFiles.readAccounts(file, List.of(), Map.of(), _ -> {}))
+                .isEqualTo(accounts);
     }
 
     @Test
@@ -139,7 +142,7 @@ class ReferenceFilesTest {
     void errorForARowWithAnotherSeparatorOmitsItsSecret(@TempDir Path directory) throws IOException {
         Path file = Files.writeString(directory.resolve("accounts.csv"), "account,role,secret\na-2;trader;password1\n");
 
-        assertThatThrownBy(() -> ReferenceFiles.readAccounts(file, List.of(), _ -> {}))
+        assertThatThrownBy(() -> ReferenceFiles.readAccounts(file, List.of(), Map.of(), _ -> {}))
                 .hasMessageContainingAll("line 2", "role")
                 .hasMessageNotContaining("password1");
     }
@@ -155,11 +158,49 @@ class ReferenceFilesTest {
             throws IOException {
         Path file = Files.writeString(directory.resolve("accounts.csv"), header + "\n" + row + "\n");
 
-        assertThatThrownBy(() -> ReferenceFiles.readAccounts(file, List.of(), _ -> {}))
+        assertThatThrownBy(() -> ReferenceFiles.readAccounts(file, List.of(), Map.of(), _ -> {}))
                 .hasMessageContaining("line 2: " + column + " ")
                 .hasMessageNotContaining("password1")
                 .rootCause()
                 .hasMessageNotContaining("password1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"101-08+, 101.265625", "98.19999999999999, 98.2", "99.3333333333, 99.33333333"})
+    void referencePriceMayBeInThirtySecondsOrComputed(String text, String expectedPrice) throws IOException {
+        assertThat(readInstruments("symbol,reference_price\nX," + text, Set.of(), Set.of()))
+                .isEqualTo(readInstruments("symbol,reference_price\nX," + expectedPrice, Set.of(), Set.of()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"N/A", "NA", "n.a.", "#N/A", "NULL", "None", "nan", "-", "0", "(blank)", "TBD", "Unknown"})
+    void placeholderCreatesNoFirm(String text) {
+        assertThatThrownBy(() -> readFirms(Map.of(), "Acme", text))
+                .hasMessageContainingAll("line 3: firm looks like", "leave the cell empty");
+    }
+
+    @Test
+    void firmsKeepTheirStoredOrFirstSpelling() throws IOException {
+        assertThat(readFirms(
+                        Map.of("a0", "N/A", "other", "Cre\u0301dit"),
+                        "N/A",
+                        "Cr\u00e9dit",
+                        "O'Neil",
+                        "O\u2019Neil",
+                        "Total SA",
+                        "Acme Inc.",
+                        "3i"))
+                .containsExactly("N/A", "Cre\u0301dit", "O'Neil", "O'Neil", "Total SA", "Acme Inc.", "3i");
+    }
+
+    private List<String> readFirms(Map<String, String> existingFirms, String... cells) throws IOException {
+        String rows = IntStream.range(0, cells.length)
+                .mapToObj(index -> "a" + index + ",trader," + cells[index] + "\n")
+                .collect(Collectors.joining());
+        Path file = Files.writeString(instrumentDirectory.resolve("accounts.csv"), "account,role,firm\n" + rows);
+        return ReferenceFiles.readAccounts(file, List.of(), existingFirms, _ -> {}).stream()
+                .map(AccountDefinition::firm)
+                .toList();
     }
 
     private List<InstrumentDefinition> readSymbols(

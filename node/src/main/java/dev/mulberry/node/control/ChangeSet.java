@@ -77,6 +77,10 @@ public final class ChangeSet {
         attribution = new Attribution(state.getLog().getHead().count(), operatorId, wallNanos, site);
     }
 
+    long getAuthorWallNanos() {
+        return attribution.wallNanos();
+    }
+
     void foundSite(int site) {
         endChange(beginChange(new FoundSiteEncoder()).site((short) site));
     }

@@ -2,18 +2,21 @@ package dev.mulberry.node.control;
 
 import dev.mulberry.node.reference.Account;
 import dev.mulberry.node.reference.Firm;
+import dev.mulberry.node.reference.FirmNames;
 import dev.mulberry.node.reference.Firms;
 import dev.mulberry.protocol.AccountRoles;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.TreeMap;
 
 /** Gives the accounts of one command their firms, and numbers the firms that are new. Single-use. */
 final class FirmAssigner {
-    private final Map<String, Firm> firmsByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    private final Map<String, Firm> firmsByName = new HashMap<>();
+    private final FirmNames names;
     private final int existingCount;
 
     FirmAssigner(Firms firms) {
         firms.getFirms().forEach(firm -> firmsByName.put(firm.name(), firm));
+        names = firms.indexNames();
         existingCount = firmsByName.size();
     }
 
@@ -24,7 +27,10 @@ final class FirmAssigner {
         if (row.getText(index).isEmpty()) {
             return account;
         }
-        String name = row.parseArgument(index, "firm of " + account.name(), Firm::requireValidName);
+        String name = row.parseArgument(
+                index,
+                "firm of " + account.name(),
+                spelling -> names.resolveName(spelling, account.firm().name()));
         if (AccountRoles.readsAllAccounts(account.role())) {
             throw new CommandException("account " + account.name() + " has role " + account.role()
                     + ", which reads the data of every firm, so it cannot have the firm '" + name + "'");
@@ -34,11 +40,8 @@ final class FirmAssigner {
                     + account.firm().name() + "', which cannot change to '" + name
                     + "'; disable the account and create another");
         }
-        Firm firm = firmsByName.computeIfAbsent(name, _ -> new Firm(firmsByName.size(), name));
-        if (!firm.name().equals(name)) {
-            throw new CommandException("firm '" + name + "' differs from '" + firm.name() + "' only in letter case");
-        }
-        return account.withFirm(firm);
+        names.addName(name);
+        return account.withFirm(firmsByName.computeIfAbsent(name, _ -> new Firm(firmsByName.size(), name)));
     }
 
     int countNewFirms() {

@@ -80,7 +80,11 @@ final class QuoteProtectionCommands {
      */
     private static List<List<String>> listSettings(ReferenceData data, int accountId, Arguments arguments) {
         Account reader = DealerCommands.findCaller(data, accountId);
-        Account previous = data.findAccount(arguments.getText(0));
+        // Any other reader has one row at most, and must not learn which names exist.
+        Account previous = AccountRoles.readsAllAccounts(reader.role())
+                        || arguments.getText(0).isEmpty()
+                ? data.findAccount(arguments.getText(0))
+                : reader;
         return data.getQuoteProtections().entrySet().stream()
                 .filter(entry -> entry.getValue().maxValue() > 0
                         && (previous == null || entry.getKey() > previous.id())

@@ -38,7 +38,8 @@ final class RiskChanges {
         for (List<Map.Entry<Integer, RiskRules>> batch : selectBatches(
                 rulesByInstrumentId,
                 (rules, id) -> !rules.equals(getRules(data, id).withReferencePrice(rules.referencePrice())))) {
-            DefineRiskRulesEncoder encoder = changes.beginChange(new DefineRiskRulesEncoder());
+            DefineRiskRulesEncoder encoder =
+                    changes.beginChange(new DefineRiskRulesEncoder()).priceTypeStartNanos(changes.getAuthorWallNanos());
             DefineRiskRulesEncoder.InstrumentsEncoder rows = encoder.instrumentsCount(batch.size());
             batch.forEach(entry -> rows.next()
                     .instrumentId(entry.getKey())
@@ -66,16 +67,25 @@ final class RiskChanges {
             return data.withMaxDailyValues(decodeMaxDailyValues(message));
         }
         Map<Integer, RiskRules> rulesByInstrumentId = new LinkedHashMap<>();
-        if (message.getTemplateId() == DefineRiskRulesDecoder.TEMPLATE_ID) {
-            decodeRules(message)
-                    .forEach((id, rules) -> rulesByInstrumentId.put(
-                            id, rules.withReferencePrice(getRules(data, id).referencePrice())));
-        } else {
+        if (message.getTemplateId() == DefineReferencePricesDecoder.TEMPLATE_ID) {
             decodeReferencePrices(message)
                     .forEach((id, price) ->
                             rulesByInstrumentId.put(id, getRules(data, id).withReferencePrice(price)));
+            return data.withRiskRules(rulesByInstrumentId);
         }
-        return data.withRiskRules(rulesByInstrumentId);
+        long startNanos = message.decode(new DefineRiskRulesDecoder()).priceTypeStartNanos();
+        Map<Integer, PriceType> endedTypes = new LinkedHashMap<>();
+        decodeRules(message).forEach((id, rules) -> {
+            RiskRules current = getRules(data, id);
+            rulesByInstrumentId.put(id, rules.withReferencePrice(current.referencePrice()));
+            // A new instrument gets its rules before its definition, and has no earlier trade.
+            if (startNanos != DefineRiskRulesDecoder.priceTypeStartNanosNullValue()
+                    && rules.priceType() != current.priceType()
+                    && data.findInstrument(id) != null) {
+                endedTypes.put(id, current.priceType());
+            }
+        });
+        return data.withRiskRules(rulesByInstrumentId).withEndedPriceTypes(endedTypes, startNanos);
     }
 
     /** Returns rules without reference prices. */

@@ -6,7 +6,6 @@ import dev.mulberry.node.reference.Account;
 import dev.mulberry.node.reference.Firm;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.NodeContext;
-import dev.mulberry.protocol.PriceType;
 import dev.mulberry.protocol.Reason;
 import java.util.List;
 import org.agrona.collections.IntHashSet;
@@ -77,10 +76,6 @@ record ReportScope(ReferenceData referenceData, int readerAccountId, int account
     boolean matchesFirm(int rowAccountId) {
         Account account = firm.isNone() ? null : referenceData.findAccount(rowAccountId);
         return account == null || account.firm().id() == firm.id();
-    }
-
-    PriceType getPriceType(int instrumentId) {
-        return referenceData.getRiskRules().getRules(instrumentId).priceType();
     }
 
     String getSymbol(int instrumentId) {

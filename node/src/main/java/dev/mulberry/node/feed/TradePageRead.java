@@ -269,7 +269,10 @@ final class TradePageRead {
                                 : TradeStatus.ACCEPTED)
                 .instrumentId(event.getInstrumentId())
                 .symbol(scope.getSymbol(event.getInstrumentId()))
-                .priceType(scope.getPriceType(event.getInstrumentId()))
+                .priceType(scope.referenceData()
+                        .getPriceType(
+                                event.getInstrumentId(),
+                                isBustRow ? event.get(EventField.FILL_TIMESTAMP) : event.getTimestamp()))
                 .takerSide(event.getSide())
                 .price(event.get(EventField.PRICE))
                 .quantity(event.get(EventField.QUANTITY))

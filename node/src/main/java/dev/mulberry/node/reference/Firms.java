@@ -35,6 +35,9 @@ public final class Firms {
     /** Empty if no account has had a firm. */
     private final PagedList<byte[]> encodedNamesByAccountId;
 
+    /** Built at the first lookup that has no exact match. */
+    private volatile @Nullable FirmNames spellings;
+
     private Firms(
             NameTable<Firm> firms,
             List<Account> accounts,
@@ -46,9 +49,26 @@ public final class Firms {
         this.encodedNamesByAccountId = encodedNamesByAccountId;
     }
 
-    /** Returns {@link Firm#NONE} for the empty name. */
+    /** Returns {@link Firm#NONE} for the empty name. It accepts {@linkplain FirmNames#findName other spellings}. */
     public @Nullable Firm findFirm(String name) {
-        return firms.findByName(name);
+        Firm firm = firms.findByName(name);
+        if (firm != null) {
+            return firm;
+        }
+        FirmNames names = spellings;
+        if (names == null) {
+            names = indexNames();
+            spellings = names;
+        }
+        String storedName = names.findName(name);
+        return storedName == null ? null : firms.findByName(storedName);
+    }
+
+    /** Returns a new index of the names of all firms. */
+    public FirmNames indexNames() {
+        FirmNames names = new FirmNames();
+        getFirms().stream().filter(firm -> !firm.isNone()).forEach(firm -> names.addName(firm.name()));
+        return names;
     }
 
     /** Returns all firms, indexed by id. The first is {@link Firm#NONE}. */

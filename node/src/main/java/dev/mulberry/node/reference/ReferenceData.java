@@ -4,6 +4,7 @@ import dev.mulberry.engine.allowance.DailyLimit;
 import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.InstrumentRules;
+import dev.mulberry.protocol.PriceType;
 import dev.mulberry.protocol.RiskRules;
 import dev.mulberry.protocol.TradingPhase;
 import java.time.ZoneId;
@@ -52,6 +53,7 @@ public final class ReferenceData {
     private BitSet delistedInstruments = new BitSet();
     private PagedList<InstrumentRules> instrumentRules = new PagedList<>();
     private RiskRulesTable riskRules = RiskRulesTable.EMPTY;
+    private PriceTypeHistory priceTypeHistory = PriceTypeHistory.EMPTY;
     private SortedMap<Integer, DailyLimit> dailyLimitsByFirmId = Collections.emptySortedMap();
     private BitSet disabledAccounts = new BitSet();
     private SortedMap<String, String> settings = Collections.emptySortedMap();
@@ -81,6 +83,7 @@ public final class ReferenceData {
         delistedInstruments = original.delistedInstruments;
         instrumentRules = original.instrumentRules;
         riskRules = original.riskRules;
+        priceTypeHistory = original.priceTypeHistory;
         dailyLimitsByFirmId = original.dailyLimitsByFirmId;
         disabledAccounts = original.disabledAccounts;
         settings = original.settings;
@@ -213,6 +216,12 @@ public final class ReferenceData {
 
     public RiskRulesTable getRiskRules() {
         return riskRules;
+    }
+
+    /** Returns the price type that gives the value of a trade with {@code timestamp}. */
+    public PriceType getPriceType(int instrumentId, long timestamp) {
+        return priceTypeHistory.getPriceType(
+                instrumentId, timestamp, riskRules.getRules(instrumentId).priceType());
     }
 
     public DailyLimit getDailyLimit(int firmId) {
@@ -370,6 +379,16 @@ public final class ReferenceData {
     public ReferenceData withRiskRules(Map<Integer, RiskRules> rulesByInstrumentId) {
         ReferenceData copy = new ReferenceData(this);
         copy.riskRules = riskRules.withRules(rulesByInstrumentId);
+        return copy;
+    }
+
+    /** Records the price types that instruments had until {@code endNanos}. */
+    public ReferenceData withEndedPriceTypes(Map<Integer, PriceType> typesByInstrumentId, long endNanos) {
+        if (typesByInstrumentId.isEmpty()) {
+            return this;
+        }
+        ReferenceData copy = new ReferenceData(this);
+        copy.priceTypeHistory = priceTypeHistory.withEndedTypes(typesByInstrumentId, endNanos);
         return copy;
     }
 

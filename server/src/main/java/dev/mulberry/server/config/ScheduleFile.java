@@ -25,7 +25,7 @@ import org.tomlj.TomlArray;
 public final class ScheduleFile {
     private static final DateTimeFormatter TIME_FORMAT = new DateTimeFormatterBuilder()
             .parseCaseInsensitive()
-            .appendPattern("[h:mm[:ss][ ]a][H:mm[:ss]]")
+            .appendPattern("[h[:mm[:ss]][ ]a][H:mm[:ss]]")
             .toFormatter(Locale.US)
             .withResolverStyle(ResolverStyle.STRICT);
 
@@ -65,7 +65,7 @@ public final class ScheduleFile {
 
     public static LocalTime parseTime(String text) {
         try {
-            return LocalTime.parse(text, TIME_FORMAT);
+            return LocalTime.parse(normalizeSpaces(text).replaceFirst("(?i)([ap])\\. ?m\\.?$", "$1m"), TIME_FORMAT);
         } catch (DateTimeException e) {
             throw new IllegalArgumentException("'" + text + "' is not a time of day from 00:00 to 23:59:59", e);
         }
@@ -124,6 +124,11 @@ public final class ScheduleFile {
     }
 
     private static String formatValue(Object value) {
-        return value instanceof String text ? text.strip() : Section.describeValue(value);
+        return value instanceof String text ? normalizeSpaces(text) : Section.describeValue(value);
+    }
+
+    /** Java and ICU put a narrow no-break space before AM, and Windows puts direction marks into a copied date. */
+    private static String normalizeSpaces(String text) {
+        return text.replaceAll("\\p{Cf}", "").replaceAll("\\h+", " ").strip();
     }
 }

@@ -43,6 +43,8 @@ class ScheduleFileTest {
     @CsvSource(delimiter = '|', textBlock = """
             "17:00"          | 17:00:00
             "17:00"          | "5:00 pm"
+            "17:00"          | "5:00\u202fPM"
+            "17:00"          | "5\u00a0p.m."
             "07:30"          | "7:30"
             2027-01-18       | "2027-01-18"
             "Mon"            | "monday"

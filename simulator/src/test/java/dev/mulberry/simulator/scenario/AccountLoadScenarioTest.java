@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import dev.mulberry.client.session.Queries;
+import dev.mulberry.client.session.SessionListener;
+import dev.mulberry.simulator.runtime.SessionDriver;
 import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,6 +48,21 @@ class AccountLoadScenarioTest extends Scenario {
         simulation.runUntil("the command is answered", list::isDone);
 
         assertThat(list.exceptionNow()).hasMessageContaining("has not caught up");
+    }
+
+    @Test
+    void dealersPageOfQuoteProtectionsRevealsNoAccountName() {
+        startCluster();
+        SessionDriver dealer = new SessionDriver(simulation.getCluster(), 0, "dealer-1", SessionListener.NONE);
+        simulation.awaitResult(dealer.sendQuery(
+                Queries.runOperatorCommand("dealer.set-quote-protection", List.of(List.of("1000", "1000")))));
+
+        assertThat(Stream.of("", "dealer-1", "dealer-2", "operator", "nobody"))
+                .map(name -> simulation
+                        .awaitResult(dealer.sendQuery(
+                                Queries.runOperatorCommand("dealer.list-quote-protections", List.of(List.of(name)))))
+                        .contains("dealer-1"))
+                .containsExactly(true, false, false, false, false);
     }
 
     @Test
