@@ -343,6 +343,8 @@
   <sbe:message name="TimeZoneCommand" id="72" sinceVersion="6">
     <field name="controlVersion" id="1" type="int64"/>
     <field name="utcOffsetSeconds" id="2" type="int32"/>
+    <?may-end-here?>
+    <field name="zoneChangeCount" id="3" type="int32" sinceVersion="7" description="Daylight saving time does not raise it"/>
   </sbe:message>
 
   <!-- Starts a firm's day, or repeats a request for its allowance that no order awaits. -->
@@ -369,5 +371,7 @@
     <field name="settledTotal" id="15" type="int64"/>
     <field name="coveredTotal" id="16" type="int64"/>
     <field name="recipientSettledTotal" id="17" type="int64" description="Tells a replacement what its predecessor had settled"/>
+    <?may-end-here?>
+    <field name="isCounting" id="30" type="flag" sinceVersion="7" description="The sender does not know yet what all shards have used"/>
   </sbe:message>
 </sbe:messageSchema>

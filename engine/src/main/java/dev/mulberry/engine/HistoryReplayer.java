@@ -106,6 +106,11 @@ public final class HistoryReplayer implements AutoCloseable {
         applyCommand(commands.writeControlVersion(version));
     }
 
+    /** Records when the lost venue stopped filling at the latest, which can be long after its last backed-up event. */
+    public void setRestoreTime(long wallNanos) {
+        engine.getControls().getAllowances().getDays().recordRestore(wallNanos);
+    }
+
     @Override
     public void close() {
         engine.releaseMemory();

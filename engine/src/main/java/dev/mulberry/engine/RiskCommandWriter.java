@@ -44,11 +44,12 @@ public final class RiskCommandWriter {
                 .limit();
     }
 
-    public int writeTimeZone(long controlVersion, int utcOffsetSeconds) {
+    public int writeTimeZone(long controlVersion, int utcOffsetSeconds, int zoneChangeCount) {
         return new TimeZoneCommandEncoder()
                 .wrapAndApplyHeader(buffer, 0, header)
                 .controlVersion(controlVersion)
                 .utcOffsetSeconds(utcOffsetSeconds)
+                .zoneChangeCount(zoneChangeCount)
                 .limit();
     }
 

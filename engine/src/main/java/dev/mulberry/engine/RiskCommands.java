@@ -33,7 +33,7 @@ final class RiskCommands {
     boolean tryApply(int templateId, DirectBuffer buffer, int offset) {
         switch (templateId) {
             case AllowanceCommandDecoder.TEMPLATE_ID ->
-                exchange.applyMessage(allowance.wrapAndApplyHeader(buffer, offset, header));
+                exchange.applyMessage(allowance.wrapAndApplyHeader(buffer, offset, header), header.blockLength());
             case AllowanceRefreshCommandDecoder.TEMPLATE_ID ->
                 exchange.refreshFirm(new AllowanceRefreshCommandDecoder()
                         .wrapAndApplyHeader(buffer, offset, header)
@@ -53,6 +53,10 @@ final class RiskCommands {
                 TimeZoneCommandDecoder zone = new TimeZoneCommandDecoder().wrapAndApplyHeader(buffer, offset, header);
                 if (isCurrent(zone.controlVersion())) {
                     state.allowances().getDays().setUtcOffsetSeconds(zone.utcOffsetSeconds());
+                    if (state.allowances().countsAllFirms()
+                            && header.blockLength() >= TimeZoneCommandDecoder.BLOCK_LENGTH) {
+                        state.allowances().getDays().setZoneChangeCount(zone.zoneChangeCount());
+                    }
                 }
             }
             default -> {

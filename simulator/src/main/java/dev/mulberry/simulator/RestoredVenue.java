@@ -52,10 +52,14 @@ public final class RestoredVenue {
      * {@code lostCluster}.
      */
     public RestoredVenue(Cluster lostCluster, SimulatedBackup backup) {
+        this(lostCluster, backup, Duration.ofMinutes(1));
+    }
+
+    public RestoredVenue(Cluster lostCluster, SimulatedBackup backup, Duration outageDuration) {
         ClusterSettings settings = lostCluster.getSettings();
         scheduler = new Scheduler(lostCluster.getScheduler().getSeed() + 1);
         scheduler.runFor(
-                Duration.ofNanos(lostCluster.getScheduler().getNowNanos()).plusMinutes(1));
+                Duration.ofNanos(lostCluster.getScheduler().getNowNanos()).plus(outageDuration));
         BackupDirectory directory = backup.openDirectory();
         RestoreChecker restoreChecker = new RestoreChecker(directory.getLastManifest());
         checker = restoreChecker;

@@ -3,6 +3,8 @@ package dev.mulberry.engine.allowance;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 
 import dev.mulberry.engine.settings.EngineSettings;
+import dev.mulberry.engine.site.Controls;
+import dev.mulberry.engine.site.Counterparties;
 import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.site.Sites;
@@ -20,11 +22,26 @@ import dev.mulberry.protocol.Values;
  * <p>A pool has <em>settled</em> a reduction once it knows it and has no debt. Until a peer has, the pool
  * <em>withholds</em> the highest debt that the peer can have, so that the limit holds whether or not the peer has heard
  * of it.
+ *
+ * <p>The fills of a firm without a limit leave its shards in debt. After a first limit or a new time zone, a pool is
+ * <em>counting</em>, and has nothing available, until it has paid the debts of its site's shards and each peer has
+ * reported that it has none.
  */
 public final class Allowances {
+    /** From this version, fills count whether or not their firm has a limit. */
+    public static final int COUNTING_RULES_VERSION = 7;
+
+    /** Above any limit, and low enough for the sum over all shards. */
+    private static final long MAX_COUNTED_VALUE = 2 * Values.MAX_LIMIT;
+
+    /** In {@link #UNCOUNTED_SITES}: what a lost site had received is unknown, because the shares were issued again. */
+    private static final int LOST_SITES_FLAG = 1 << MAX_SITE_COUNT;
+
+    private static final int DAY_BITS = 17;
+
     private static final RowLayout LAYOUT = new RowLayout();
 
-    // An order that has allowance reads only the first cache line.
+    // An order that has allowance reads only the first two cache lines.
     private static final int DAY = LAYOUT.addInt();
     private static final int ACTIVE = LAYOUT.addInt();
     private static final int MAX_VALUE = LAYOUT.addLong();
@@ -51,7 +68,24 @@ public final class Allowances {
      */
     private static final int COVERED_TOTAL = LAYOUT.addLong();
 
+    /** The sets of the site's other shards and of the peers that a counting pool awaits. */
+    private static final int UNCOUNTED_SHARDS = LAYOUT.addLong();
+
+    private static final int UNCOUNTED_SITES = LAYOUT.addInt();
+
+    /** The {@link LimitDays#getZoneChangeCount} under which {@link #DAY} began. */
+    private static final int ZONE_CHANGE_COUNT = LAYOUT.addInt();
+
+    private static final int LAST_FILL_TIMESTAMP = LAYOUT.addLong();
+
+    /** The same two of the day before, whose fills a new time zone can move into the current one. */
+    private static final int PREVIOUS_USED = LAYOUT.addLong();
+
+    private static final int PREVIOUS_FILL_TIMESTAMP = LAYOUT.addLong();
+
     private final Table table;
+    private final Controls controls;
+    private final Membership membership;
     private final LimitDays days;
     private final int localSite;
 
@@ -59,8 +93,11 @@ public final class Allowances {
     private int shardCount;
     private int activeCount;
 
-    public Allowances(StateStore store, ShardClock clock, Membership membership, EngineSettings settings) {
-        table = store.createTable("allowances.table", 2 * Table.LONGS_PER_CACHE_LINE);
+    public Allowances(
+            StateStore store, ShardClock clock, Controls controls, Membership membership, EngineSettings settings) {
+        table = store.createTable("allowances.table", 3 * Table.LONGS_PER_CACHE_LINE);
+        this.controls = controls;
+        this.membership = membership;
         localSite = settings.site();
         days = new LimitDays(store, clock, membership, localSite, settings.siteCount());
         store.addScalar("allowances.shardId", () -> shardId, value -> shardId = (int) value);
@@ -76,12 +113,22 @@ public final class Allowances {
         return activeCount != 0;
     }
 
+    public boolean countsAllFirms() {
+        return controls.getRulesVersion() >= COUNTING_RULES_VERSION;
+    }
+
+    /** Returns whether {@link #chargeFill} must get the fills of the firm's orders. */
+    public boolean countsFills(int firmId) {
+        return firmId != Counterparties.NO_FIRM && (countsAllFirms() || isLimited(firmId));
+    }
+
     public boolean isLimited(int firmId) {
         return activeCount != 0 && table.getInt(firmId, ACTIVE) != 0;
     }
 
     public void prefetchFirm(int firmId, CacheLineLoader loader) {
         loader.addLine(table.getAddress(firmId));
+        loader.addLine(table.getAddress(firmId) + Table.LONGS_PER_CACHE_LINE * Long.BYTES);
     }
 
     public DailyLimit getLimit(int firmId) {
@@ -104,21 +151,30 @@ public final class Allowances {
     public boolean needsRefresh(int firmId, int day) {
         return isLimited(firmId)
                 && (getDay(firmId) < day
+                        || hasNewZone(firmId)
+                        || isCounting(firmId)
                         || table.getInt(firmId, AWAITS_POOL) != 0
                         || table.get(firmId, WITHHELD) > 0
                         || getBalance(firmId) < 0);
     }
 
-    /** Counts a fill of an order that {@code AllowanceGate} has admitted. */
+    /** Counts a fill of an order that {@code AllowanceGate} has admitted, before its event is logged. */
     public void chargeFill(int firmId, long price, long quantity, PriceType priceType) {
         long value = Values.computeValue(price, quantity, priceType);
+        if (!isLimited(firmId)) {
+            advanceDay(firmId);
+        }
+        if (countsAllFirms()) {
+            table.set(firmId, LAST_FILL_TIMESTAMP, days.computeNextTimestamp());
+        }
         long fractions =
                 table.get(firmId, ROUNDING_FRACTIONS) + Values.computeRoundingFractions(price, quantity, priceType);
         if (fractions >= Values.FRACTIONS_PER_UNIT) {
             fractions -= Values.FRACTIONS_PER_UNIT;
             value--;
         }
-        table.set(firmId, ROUNDING_FRACTIONS, fractions);
+        value = Math.min(value, MAX_COUNTED_VALUE - getUsed(firmId));
+        table.set(firmId, ROUNDING_FRACTIONS, Math.floorMod(fractions, Values.FRACTIONS_PER_UNIT));
         table.add(firmId, USED, value);
         table.add(firmId, BALANCE, -value);
     }
@@ -127,6 +183,9 @@ public final class Allowances {
         shardId = newShardId;
         shardCount = newShardCount;
         long previousShare = computeShare(firmId);
+        if (limit.active() && !isLimited(firmId) && countsAllFirms()) {
+            startCount(firmId);
+        }
         activeCount += (limit.active() ? 1 : 0) - table.getInt(firmId, ACTIVE);
         table.setInt(firmId, ACTIVE, limit.active() ? 1 : 0);
         table.set(firmId, MAX_VALUE, limit.maxValue());
@@ -135,19 +194,73 @@ public final class Allowances {
         restartRefills(firmId);
     }
 
-    /** Discards the allowance of an earlier day. The entry must be stamped. */
+    /**
+     * Discards the allowance of an earlier day or time zone. The use of a day stays, as a debt, if a new zone gives its
+     * last fill the current date. The entry must be stamped.
+     */
     public void advanceDay(int firmId) {
         int day = days.computeCurrentDay();
-        if (day > getDay(firmId)) {
-            days.commitCurrentDay();
-            table.setInt(firmId, DAY, day);
-            table.setInt(firmId, SHARING_SITES, days.findSharingSites(day));
+        boolean isNewZone = hasNewZone(firmId);
+        if (day <= getDay(firmId) && !isNewZone) {
+            return;
+        }
+        days.commitCurrentDay();
+        long lastFillTimestamp = table.get(firmId, LAST_FILL_TIMESTAMP);
+        // Earlier rules recorded no timestamp.
+        if (isNewZone && (lastFillTimestamp == 0 ? getDay(firmId) : days.toDay(lastFillTimestamp)) >= day) {
+            if (days.toDay(table.get(firmId, PREVIOUS_FILL_TIMESTAMP)) >= day) {
+                table.set(
+                        firmId, USED, Math.min(MAX_COUNTED_VALUE, getUsed(firmId) + table.get(firmId, PREVIOUS_USED)));
+                table.set(firmId, PREVIOUS_USED, 0);
+            }
+        } else {
+            if (countsAllFirms()) {
+                table.set(firmId, PREVIOUS_USED, getUsed(firmId));
+                table.set(firmId, PREVIOUS_FILL_TIMESTAMP, lastFillTimestamp);
+            }
             table.set(firmId, USED, 0);
             table.set(firmId, ROUNDING_FRACTIONS, 0);
-            table.set(firmId, BALANCE, 0);
-            addToBalance(firmId, computeShare(firmId));
-            restartRefills(firmId);
         }
+        if (isNewZone) {
+            startCount(firmId);
+        }
+        boolean reissuesShares = isNewZone && isLimited(firmId) && isPool(firmId) && getDay(firmId) >= day - 1;
+        table.setBits(firmId, UNCOUNTED_SITES, LOST_SITES_FLAG, reissuesShares);
+        table.setInt(firmId, DAY, day);
+        table.setInt(firmId, ZONE_CHANGE_COUNT, days.getZoneChangeCount());
+        table.setInt(firmId, SHARING_SITES, days.findSharingSites(day));
+        table.set(firmId, BALANCE, -getUsed(firmId));
+        addToBalance(firmId, computeShare(firmId));
+        restartRefills(firmId);
+    }
+
+    /** Returns the number that messages carry for the firm's current day. A new time zone changes it too. */
+    public int getDayId(int firmId) {
+        return getDay(firmId) | (table.getInt(firmId, ZONE_CHANGE_COUNT) << DAY_BITS);
+    }
+
+    public boolean isCounting(int firmId) {
+        int sites = table.getInt(firmId, UNCOUNTED_SITES);
+        return getUncountedShards(firmId) != 0
+                || (sites & membership.getActiveSites()) != 0
+                || ((sites & LOST_SITES_FLAG) != 0 && days.hasLostSite(getDay(firmId)));
+    }
+
+    /** Returns a bit for each shard of this site whose use the pool does not know. */
+    public long getUncountedShards(int firmId) {
+        return table.get(firmId, UNCOUNTED_SHARDS);
+    }
+
+    /** Records that the pool has paid the debt of {@code countedShardId}. */
+    public void recordCountedShard(int firmId, int countedShardId) {
+        table.set(firmId, UNCOUNTED_SHARDS, getUncountedShards(firmId) & ~(1L << countedShardId));
+        finishCount(firmId);
+    }
+
+    /** Records that the set {@code sites} has counted its shards and has no debt. */
+    public void recordCountedSites(int firmId, int sites) {
+        table.setBits(firmId, UNCOUNTED_SITES, sites, false);
+        finishCount(firmId);
     }
 
     public void addToBalance(int firmId, long amount) {
@@ -175,7 +288,7 @@ public final class Allowances {
     }
 
     public boolean isPool(int firmId) {
-        return getPoolShardId(firmId) == shardId;
+        return shardCount != 0 && getPoolShardId(firmId) == shardId;
     }
 
     /** Returns the last day that this shard has started for the firm. */
@@ -192,6 +305,11 @@ public final class Allowances {
     }
 
     public long getAvailable(int firmId) {
+        return isCounting(firmId) ? Math.min(0, getUnwithheld(firmId)) : getUnwithheld(firmId);
+    }
+
+    /** Returns what is available, or will be after a count. */
+    public long getUnwithheld(int firmId) {
         return getBalance(firmId) - table.get(firmId, WITHHELD);
     }
 
@@ -226,6 +344,24 @@ public final class Allowances {
     public void restartRefills(int firmId) {
         table.set(firmId, REFILL_THRESHOLD, isPool(firmId) ? getMaxValue(firmId) / (2 * MAX_SITE_COUNT) : 0);
         table.setInt(firmId, AWAITS_POOL, isPool(firmId) ? 0 : 1);
+    }
+
+    private boolean hasNewZone(int firmId) {
+        return table.getInt(firmId, ZONE_CHANGE_COUNT) != days.getZoneChangeCount();
+    }
+
+    private void startCount(int firmId) {
+        if (isPool(firmId)) {
+            table.set(firmId, UNCOUNTED_SHARDS, (-1L >>> (Long.SIZE - shardCount)) & ~(1L << shardId));
+            table.setBits(firmId, UNCOUNTED_SITES, membership.getActiveSites() & ~Sites.toSet(localSite), true);
+        }
+    }
+
+    /** Keeps a later retirement or replacement from reviving a count that has ended. */
+    private void finishCount(int firmId) {
+        if (!isCounting(firmId)) {
+            table.setInt(firmId, UNCOUNTED_SITES, Sites.EMPTY_SET);
+        }
     }
 
     /** The shares of the sharing sites add up to the limit exactly. */

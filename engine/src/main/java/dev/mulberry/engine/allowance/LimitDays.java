@@ -26,6 +26,10 @@ public final class LimitDays {
     private final int siteCount;
 
     private int utcOffsetSeconds;
+    private int zoneChangeCount;
+
+    /** The time of the restore that created this site, or 0. Its event is stamped at the end of the backup instead. */
+    private long restoreNanos;
 
     /** The timestamp of the event that last closed a site's log. */
     private long closureTimestamp;
@@ -36,6 +40,8 @@ public final class LimitDays {
         this.localSite = localSite;
         this.siteCount = siteCount;
         store.addScalar("limitDays.utcOffsetSeconds", () -> utcOffsetSeconds, value -> utcOffsetSeconds = (int) value);
+        store.addScalar("limitDays.zoneChangeCount", () -> zoneChangeCount, value -> zoneChangeCount = (int) value);
+        store.addScalar("limitDays.restoreNanos", () -> restoreNanos, value -> restoreNanos = value);
         store.addScalar("limitDays.closureTimestamp", () -> closureTimestamp, value -> closureTimestamp = value);
     }
 
@@ -47,6 +53,19 @@ public final class LimitDays {
         utcOffsetSeconds = seconds;
     }
 
+    /** Returns how often the operator has changed the time zone under rules version 7 or later. */
+    public int getZoneChangeCount() {
+        return zoneChangeCount;
+    }
+
+    public void setZoneChangeCount(int count) {
+        zoneChangeCount = count;
+    }
+
+    public void recordRestore(long wallNanos) {
+        restoreNanos = wallNanos;
+    }
+
     /**
      * A site that was closed under earlier rules has used no allowance, and the snapshots of those rules lack the time.
      */
@@ -56,14 +75,16 @@ public final class LimitDays {
 
     /** Returns the day of the next event that the current entry logs. The entry must be stamped. */
     int computeCurrentDay() {
-        return computeDayAt(clock.getWallNanos());
+        return toDay(computeNextTimestamp());
     }
 
     /**
      * Keeps a later leader, whose clock may be behind, from stamping a fill of the current day with the previous date.
      */
     void commitCurrentDay() {
-        clock.mergeTimestamp(HybridTimestamp.computeNext(clock.getLastTimestamp(), clock.getWallNanos()));
+        // The clock of the restore was not checked.
+        restoreNanos = Math.min(restoreNanos, clock.getWallNanos());
+        clock.mergeTimestamp(computeNextTimestamp());
     }
 
     /** Returns the day of an event that would be logged at {@code wallNanos}, in days since 1970. */
@@ -77,7 +98,7 @@ public final class LimitDays {
      */
     public boolean isReplacementDay(int day) {
         return membership.getIncarnation(localSite) > 0
-                && day <= toDay(membership.getJoinTimestamp(localSite) + HANDOVER_MARGIN_NANOS);
+                && day <= toDay(Math.max(membership.getJoinTimestamp(localSite), restoreNanos) + HANDOVER_MARGIN_NANOS);
     }
 
     /**
@@ -96,7 +117,22 @@ public final class LimitDays {
         return sites;
     }
 
-    private int toDay(long timestamp) {
+    /** Returns whether a retired site may have filled orders on {@code day}. */
+    boolean hasLostSite(int day) {
+        for (int site = 0; site < siteCount; site++) {
+            if (!membership.isActive(site) && !membership.isClosed(site)) {
+                return true;
+            }
+        }
+        return closureTimestamp != 0 && day <= toDay(closureTimestamp + HANDOVER_MARGIN_NANOS);
+    }
+
+    /** Returns the timestamp of the next event that the current entry logs. The entry must be stamped. */
+    long computeNextTimestamp() {
+        return HybridTimestamp.computeNext(clock.getLastTimestamp(), clock.getWallNanos());
+    }
+
+    int toDay(long timestamp) {
         return (int) ((timestamp + TimeUnit.SECONDS.toNanos(utcOffsetSeconds)) / NANOS_PER_DAY);
     }
 }

@@ -51,7 +51,7 @@ final class ControlPrefetcher {
 
     /** Call once the lines of {@link #addAccount} have been loaded. */
     void prefetchAllowances() {
-        if (allowances.hasLimits()) {
+        if (allowances.hasLimits() || allowances.countsAllFirms()) {
             for (int index = 0; index < accountCount; index++) {
                 allowances.prefetchFirm(counterparties.getFirmId(orderAccountIds[index]), loader);
             }

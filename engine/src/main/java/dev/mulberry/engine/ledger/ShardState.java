@@ -68,7 +68,7 @@ public record ShardState(
                 new RecentTransfers(store, logs, membership),
                 new FrontierSamples(store, clock, logs, membership, site, settings.siteCount()),
                 new Busts(store),
-                new Allowances(store, clock, membership, settings),
+                new Allowances(store, clock, controls, membership, settings),
                 budget);
     }
 

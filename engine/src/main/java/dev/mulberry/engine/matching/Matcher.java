@@ -217,7 +217,7 @@ public final class Matcher {
     /** Logs a fill that the caller has found valid. The caller flushes the quota moves that follow from it. */
     public void logFill(Order order, int posting, long quantity) {
         order.addFill(quantity);
-        if (state.allowances().isLimited(order.getFirmId())) {
+        if (state.allowances().countsFills(order.getFirmId())) {
             PriceType priceType = state.controls().getInstruments().getPriceType(order.getInstrumentId());
             state.allowances().chargeFill(order.getFirmId(), postings.getPrice(posting), quantity, priceType);
         }

@@ -6,6 +6,7 @@ import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.HistoryPacker;
+import dev.mulberry.node.control.ChangeHistory;
 import dev.mulberry.node.control.RulesVersionFile;
 import dev.mulberry.node.recovery.ContinuityRecord;
 import dev.mulberry.node.recovery.SiteIdentity;
@@ -54,20 +55,21 @@ public final class RestoredNode {
         directory.requireComplete();
         SplittableRandom siteRandom = new SplittableRandom(restore.seed() + site);
         SiteIdentity identity = SiteIdentity.generate(restore.incarnation(), siteRandom);
+        ChangeHistory changes = directory.readChanges();
         ReplicaStorage.bootstrap(fileSystem, continuity, nodeId, identity, topology, settings.logBytes(), () -> {
             RulesVersionFile.writeVersion(fileSystem, EntryWriter.MAX_RULES_VERSION);
             var _ = executor.runTasks(
-                    topology.getShardCount(), shard -> isVoter(shard) && writeShard(fileSystem, shard));
+                    topology.getShardCount(),
+                    shard -> isVoter(shard) && writeShard(fileSystem, shard, changes.getRestoreWallNanos()));
             if (isVoter(Topology.CONTROL_GROUP)) {
                 new InitialReplica(fileSystem, Topology.CONTROL_GROUP, 0, settings)
                         .writeSnapshot(
-                                getVoters(Topology.CONTROL_GROUP),
-                                directory.readChanges().withInstallation(site, siteRandom)::writeTo);
+                                getVoters(Topology.CONTROL_GROUP), changes.withInstallation(site, siteRandom)::writeTo);
             }
         });
     }
 
-    private boolean writeShard(FileSystem fileSystem, int shard) throws IOException {
+    private boolean writeShard(FileSystem fileSystem, int shard, long restoreWallNanos) throws IOException {
         InitialReplica replica = new InitialReplica(fileSystem, shard, topology.getSiteCount(), settings);
         HistoryEvent historyEvent = new HistoryEvent();
         EngineListener historyWriter = new EngineListener() {
@@ -85,6 +87,7 @@ public final class RestoredNode {
                 historyWriter)) {
             // The site's log starts with one change of its own.
             replayer.setControlVersion(1L + restore.earlierChangeCount());
+            replayer.setRestoreTime(restoreWallNanos);
             ShardEngine engine = replayer.getEngine();
             replica.writeSnapshot(getVoters(shard), engine.captureSnapshot()::writeTo);
         }

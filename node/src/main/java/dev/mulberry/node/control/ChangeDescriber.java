@@ -235,7 +235,7 @@ final class ChangeDescriber {
 
     private void describeSetting(Change change, PutSettingDecoder setting) {
         String key = setting.key();
-        if (ProvisionalRetirements.isKey(key) || StartCounts.isKey(key)) {
+        if (ProvisionalRetirements.isKey(key) || StartCounts.isKey(key) || key.equals(TimeZoneChanges.KEY)) {
             return;
         }
         String storedValue = setting.value();

@@ -105,6 +105,11 @@ public final class ChangeHistory {
         return changes.size();
     }
 
+    /** Returns the time of the restore with which these changes end. */
+    public long getRestoreWallNanos() {
+        return changes.getLast().getAttribution().wallNanos();
+    }
+
     public ReferenceData computeData(int siteCount) throws CorruptDataException {
         return applyChanges(siteCount, new SplittableRandom(changes.size())).getData();
     }

@@ -2,6 +2,7 @@ package dev.mulberry.node.control;
 
 import dev.mulberry.engine.RiskCommandWriter;
 import dev.mulberry.engine.allowance.Allowances;
+import dev.mulberry.engine.allowance.LimitDays;
 import dev.mulberry.engine.site.PriceBand;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.Loop;
@@ -77,19 +78,21 @@ final class RiskControlProposer {
     }
 
     private void proposeUtcOffset(ReferenceData data) {
-        if (data.getDailyLimits().isEmpty()
+        if (!data.getFirms().hasFirms()
                 || data.getVersion() < shard.getEngine().getControls().getControlVersion()) {
             return;
         }
-        // Only the season matters. A shard must have the offset before its first limit, even without reference time.
+        // Only the season matters. A shard must have the offset before a firm's first fill, even without reference
+        // time.
         long wallNanos = shard.getLoopContext().getTimeSource().getWallNanos();
         int offsetSeconds = data.getTimeZone()
                 .getRules()
                 .getOffset(Instant.EPOCH.plusNanos(wallNanos))
                 .getTotalSeconds();
-        if (offsetSeconds
-                != shard.getEngine().getControls().getAllowances().getDays().getUtcOffsetSeconds()) {
-            proposeCommand(commands.writeTimeZone(data.getVersion(), offsetSeconds));
+        LimitDays days = shard.getEngine().getControls().getAllowances().getDays();
+        int zoneChangeCount = TimeZoneChanges.getCount(data);
+        if (offsetSeconds != days.getUtcOffsetSeconds() || zoneChangeCount != days.getZoneChangeCount()) {
+            proposeCommand(commands.writeTimeZone(data.getVersion(), offsetSeconds, zoneChangeCount));
         }
     }
 

@@ -109,7 +109,10 @@ final class StatusCommands {
             problems.addAll(diagnosis.listProblems(state));
         }
         SortedMap<String, String> settings = new TreeMap<>(data.getSettings());
-        settings.keySet().removeIf(key -> StartCounts.isKey(key) || RetirementProposal.isKeyOfRetiredSite(key, data));
+        settings.keySet()
+                .removeIf(key -> StartCounts.isKey(key)
+                        || key.equals(TimeZoneChanges.KEY)
+                        || RetirementProposal.isKeyOfRetiredSite(key, data));
         return new ClusterStatus(
                 NodeId.formatName(node.getNodeId()),
                 shardCount,

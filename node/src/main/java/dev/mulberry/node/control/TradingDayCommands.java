@@ -15,6 +15,7 @@ import dev.mulberry.protocol.TradingPhase;
 import dev.mulberry.protocol.TradingSchedule;
 import dev.mulberry.protocol.TradingSchedule.Transition;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
@@ -73,6 +74,8 @@ final class TradingDayCommands {
             now = Collections.max(List.of(now, previous.throughTime()));
         }
         ScheduleChanges.addLoad(changes, schedule, now, previous == null ? TradingPhase.OPEN : previous.phase());
+        TimeZoneChanges.recordZone(
+                changes, schedule.timeZone(), node.getSiteState().getSiteRulesVersion());
         return "loaded the schedule. "
                 + describePhase(operatorPhase, new ScheduleState(0, schedule, now, schedule.getPhaseAt(now)));
     }
@@ -89,6 +92,7 @@ final class TradingDayCommands {
             changes.addRestriction(phase == TradingPhase.CLOSED ? HALT : PRE_OPEN);
         }
         ScheduleChanges.addRemoval(changes);
+        TimeZoneChanges.recordZone(changes, ZoneOffset.UTC, node.getSiteState().getSiteRulesVersion());
         return "removed the schedule. "
                 + describePhase(Collections.min(List.of(phase, changes.getData().getOperatorPhase())), null);
     }

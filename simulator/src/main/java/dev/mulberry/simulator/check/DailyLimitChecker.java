@@ -8,51 +8,48 @@ import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.reference.ReferenceData;
+import dev.mulberry.node.reference.SiteState;
 import dev.mulberry.node.shard.Shard;
 import dev.mulberry.protocol.PriceType;
 import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Reason;
 import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
 
 /**
- * Checks that no fill takes the value of its firm's fills on that day, at all sites, above the limit that its shard
- * knows. A limit that the operator has raised since counts too, because other shards may already use it.
+ * Checks that no fill takes the value of its firm's fills of that date, at all sites, above the limit. The limit and
+ * the time zone are the operator's, as of the last change that the fill's shard has applied. A limit that the operator
+ * has raised since counts too, because other shards may already use it.
  */
 final class DailyLimitChecker {
     /** The order in which the operator set them. */
     private static final Comparator<DailyLimit> LIMIT_ORDER =
             Comparator.comparingLong(DailyLimit::reductionTotal).thenComparingLong(DailyLimit::maxValue);
 
-    private record FirmDay(int firmId, long day) {}
+    private record DataKey(int site, int incarnation, long version) {}
 
-    private final Map<FirmDay, BigDecimal> filledValues = new HashMap<>();
+    /** @param zone the time zone that the fill's shard knew */
+    private record Fill(DataKey key, Instant time, BigDecimal value, boolean wasLimited, ZoneId zone) {}
+
+    private final Map<DataKey, ReferenceData> dataByKey = new HashMap<>();
+    private final Map<Integer, List<Fill>> fillsByFirmId = new HashMap<>();
     private final Map<Integer, NavigableSet<DailyLimit>> limitsByFirmId = new HashMap<>();
-    private final Map<Integer, Integer> firmIdsByAccountId = new HashMap<>();
-    private final Map<Integer, PriceType> priceTypesByInstrumentId = new HashMap<>();
-    private int maxUtcOffsetSeconds;
 
     /** Follows each entry of each replica. A replaying one may have no reference data yet. */
     void recordControls(Shard shard) {
-        Allowances allowances = shard.getEngine().getControls().getAllowances();
         ReferenceData data = shard.getNodeContext().getReferenceData();
-        maxUtcOffsetSeconds = Math.max(maxUtcOffsetSeconds, allowances.getDays().getUtcOffsetSeconds());
-        data.getDailyLimits().forEach((firmId, limit) -> {
-            if (getLimits(firmId).add(limit)) {
-                data.getAccounts()
-                        .forEach(account -> firmIdsByAccountId.put(
-                                account.id(), account.firm().id()));
-                data.getInstruments()
-                        .forEach(instrument -> priceTypesByInstrumentId.put(
-                                instrument.id(),
-                                data.getRiskRules().getRules(instrument.id()).priceType()));
-            }
-        });
+        if (dataByKey.put(createKey(shard, data.getVersion()), data) == null) {
+            data.getDailyLimits().forEach((firmId, limit) -> getLimits(firmId).add(limit));
+        }
     }
 
     /** Checks an event that the engine of {@code shard}, which is its origin's, has just applied. */
@@ -62,48 +59,79 @@ final class DailyLimitChecker {
             return;
         }
         recordControls(shard);
-        Allowances allowances = shard.getEngine().getControls().getAllowances();
-        int firmId = firmIdsByAccountId.getOrDefault(event.getAccountId(), 0);
-        DailyLimit limit = allowances.getLimit(firmId);
+        DataKey key = createKey(shard, shard.getEngine().getControls().getControlVersion());
+        ReferenceData data = dataByKey.get(key);
+        if (data == null || event.getAccountId() >= data.getAccounts().size()) {
+            return;
+        }
+        int firmId = data.getAccounts().get(event.getAccountId()).firm().id();
+        DailyLimit limit = data.getDailyLimit(firmId);
         if (event.getType() != EventType.FILL) {
             require(limit.active(), "an order of a firm without a daily limit expires: %s", committed);
-        } else if (limit.active()) {
-            // A day that has started does not end when the time zone moves west.
-            long day = allowances.getDay(firmId);
-            require(
-                    day >= computeDay(event, allowances.getDays().getUtcOffsetSeconds())
-                            && day <= computeDay(event, maxUtcOffsetSeconds),
-                    "fill counts toward day %d: %s",
-                    day,
-                    committed);
-            checkFill(committed, firmId, day, limit);
+        } else if (limit.active() || shard.getEngine().getRulesVersion() >= Allowances.COUNTING_RULES_VERSION) {
+            Instant time = Instant.EPOCH.plusNanos(event.getTimestamp());
+            Fill fill = new Fill(key, time, computeValue(event, data), limit.active(), data.getTimeZone());
+            fillsByFirmId.computeIfAbsent(firmId, _ -> new ArrayList<>()).add(fill);
+            if (limit.active()) {
+                checkFill(committed, fill, firmId, limit, shard.getNodeContext().getReferenceData());
+            }
         }
     }
 
-    private void checkFill(CommittedEvent fill, int firmId, long day, DailyLimit knownLimit) {
-        Event event = fill.event();
-        BigDecimal value = Prices.toDecimal(event.get(EventField.PRICE))
-                .multiply(BigDecimal.valueOf(event.get(EventField.QUANTITY)))
-                .movePointLeft(priceTypesByInstrumentId.get(event.getInstrumentId()) == PriceType.PERCENT ? 2 : 0);
-        BigDecimal sum = filledValues.merge(new FirmDay(firmId, day), value, BigDecimal::add);
+    private void checkFill(CommittedEvent committed, Fill fill, int firmId, DailyLimit knownLimit, ReferenceData data) {
+        LocalDate date = LocalDate.ofInstant(fill.time, fill.zone);
+        Map<ZoneId, Boolean> seenZones = new HashMap<>();
+        BigDecimal sum = fillsByFirmId.getOrDefault(firmId, List.of()).stream()
+                .filter(other -> LocalDate.ofInstant(other.time, fill.zone).equals(date))
+                // A site that has not heard of a time zone cannot know what the others fill under it.
+                .filter(other -> other.zone.equals(fill.zone)
+                        || seenZones.computeIfAbsent(other.zone, zone -> hasSeenZone(fill.key, zone)))
+                // What a site filled before it knew the limit is lost with that site.
+                .filter(other -> other.wasLimited || !isRetired(other.key, data))
+                .map(Fill::value)
+                .reduce(BigDecimal.ZERO, BigDecimal::add);
         long maxValue = getLimits(firmId).tailSet(knownLimit, /* inclusive= */ true).stream()
                 .mapToLong(DailyLimit::maxValue)
                 .max()
                 .orElse(0);
         require(
                 sum.compareTo(BigDecimal.valueOf(maxValue)) <= 0,
-                "daily limit: firm %d has filled %s of %d with %s",
+                "daily limit: firm %d has filled %s of %d on %s with %s",
                 firmId,
                 sum,
                 maxValue,
-                fill);
+                date,
+                committed);
+    }
+
+    private boolean hasSeenZone(DataKey key, ZoneId zone) {
+        return dataByKey.entrySet().stream()
+                .anyMatch(entry -> entry.getKey().site == key.site
+                        && entry.getKey().incarnation == key.incarnation
+                        && entry.getKey().version <= key.version
+                        && entry.getValue().getTimeZone().equals(zone));
+    }
+
+    private static boolean isRetired(DataKey key, ReferenceData data) {
+        SiteState state = data.getSiteState(key.site);
+        return state.retired() || state.incarnation() > key.incarnation;
+    }
+
+    private static BigDecimal computeValue(Event fill, ReferenceData data) {
+        return Prices.toDecimal(fill.get(EventField.PRICE))
+                .multiply(BigDecimal.valueOf(fill.get(EventField.QUANTITY)))
+                .movePointLeft(
+                        data.getRiskRules().getRules(fill.getInstrumentId()).priceType() == PriceType.PERCENT ? 2 : 0);
+    }
+
+    private static DataKey createKey(Shard shard, long version) {
+        return new DataKey(
+                shard.getNodeContext().getSite(),
+                shard.getNodeContext().getSiteState().getSiteIncarnation(),
+                version);
     }
 
     private NavigableSet<DailyLimit> getLimits(int firmId) {
         return limitsByFirmId.computeIfAbsent(firmId, _ -> new TreeSet<>(LIMIT_ORDER));
-    }
-
-    private static long computeDay(Event event, int utcOffsetSeconds) {
-        return TimeUnit.NANOSECONDS.toDays(event.getTimestamp() + TimeUnit.SECONDS.toNanos(utcOffsetSeconds));
     }
 }

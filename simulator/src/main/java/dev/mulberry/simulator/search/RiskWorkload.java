@@ -61,8 +61,7 @@ final class RiskWorkload {
             return;
         }
         if (choices.getRandom().nextBoolean()) {
-            // Its midnight starts a second day. A later schedule would move the time zone west, and only lengthen the
-            // first.
+            // Its midnight starts a second day. A later schedule moves the time zone west, back to the first.
             ShortNight night = ShortNight.startingIn(
                     simulation.getCluster().getScheduler().getWallNanos(),
                     choices.getRandom().nextInt(2, 6),
@@ -71,7 +70,10 @@ final class RiskWorkload {
                     false);
             runCommand("schedule.load", night.createSchedule().encodeRows());
         }
-        runCommand("firms.limit", chooseLimits());
+        if (choices.getRandom().nextBoolean()) {
+            // Otherwise the first limit follows fills, and may meet a fault.
+            runCommand("firms.limit", chooseLimits());
+        }
         scheduleLimitChange();
     }
 

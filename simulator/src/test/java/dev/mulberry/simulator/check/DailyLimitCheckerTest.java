@@ -41,11 +41,23 @@ class DailyLimitCheckerTest {
     }
 
     @Test
-    void fillThatCountsTowardAnotherDayIsCaught() {
-        for (Duration timeOffset : List.of(Duration.ofDays(-1), Duration.ofDays(1))) {
+    void fillCountsOnTheDateOfItsTimestamp() {
+        for (Duration timeOffset : List.of(Duration.ZERO, Duration.ofDays(-1), Duration.ofDays(1))) {
+            checkEvent("trader-1", createFill(9), timeOffset);
             assertThatThrownBy(() -> checkEvent("trader-1", createFill(1), timeOffset))
-                    .hasMessageContaining("fill counts toward day");
+                    .hasMessageContaining("has filled 1000");
         }
+    }
+
+    @Test
+    void fillFromBeforeTheLimitCounts() {
+        Operator operator = simulation.getOperator("a");
+        simulation.awaitResult(operator.runCommand("firms.limit", "Fund", "0"));
+        checkEvent("trader-1", createFill(9), Duration.ZERO);
+        simulation.awaitResult(operator.runCommand("firms.limit", "Fund", "900"));
+
+        assertThatThrownBy(() -> checkEvent("trader-1", createFill(1), Duration.ZERO))
+                .hasMessageContaining("has filled 1000");
     }
 
     @Test

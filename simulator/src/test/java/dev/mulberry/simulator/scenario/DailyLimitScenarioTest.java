@@ -12,12 +12,15 @@ import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.TimeInForce;
+import dev.mulberry.simulator.RestoredVenue;
 import dev.mulberry.simulator.Simulation;
+import dev.mulberry.simulator.check.ConvergenceChecker;
 import dev.mulberry.simulator.check.TrackedRequest;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
 import dev.mulberry.simulator.workload.ShortNight;
+import dev.mulberry.simulator.workload.SimulatedBackup;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import java.time.Duration;
 import java.util.List;
@@ -193,7 +196,6 @@ class DailyLimitScenarioTest extends Scenario {
         ShortNight night =
                 ShortNight.startingIn(simulation.getCluster().getScheduler().getWallNanos(), 4, 2, 0, false);
         runRows("schedule.load", night.createSchedule().encodeRows());
-        // The zone is west of UTC, which only lengthens the day that Fund has started.
         assignFirm("Other Fund", "trader-4", "trader-5");
         runCommand("a", "firms.limit", "Other Fund", "900");
         SimulatedClient connectedTrader = connectTrader("a");
@@ -274,6 +276,95 @@ class DailyLimitScenarioTest extends Scenario {
         assertThat(buy(traderA, 5_000)).isEqualTo(5_000);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void newLimitCountsWhatAPartitionedSiteFillsBeforeItHearsOfIt(int instrumentIndex) {
+        setLimit(0);
+        Fault cut = dropMessages(Links.around("c"));
+        setLimit(900);
+
+        assertThat(awaitFilledQuantity(sendBuy(traderC, instrumentIndex, 800))).isEqualTo(800);
+        assertThat(buy(traderA, 101)).isZero();
+        cut.heal();
+        runForMillis(4_000);
+        assertThat(readFirm().sumUsed()).isEqualTo(800);
+        assertThat(buy(traderA, 101)).isZero();
+        runForMillis(500);
+        assertThat(buy(traderA, 100)).isEqualTo(100);
+    }
+
+    @Test
+    void firstLimitCountsTheEarlierFillsOfTheDay() {
+        assignFirm("Other Fund", "trader-4");
+        SimulatedClient trader = connectTrader("b");
+        assertThat(buy(trader, 500)).isEqualTo(500);
+        runCommand("a", "firms.limit", "Other Fund", "600");
+
+        assertThat(awaitFilledQuantity(sendBuyWithLongWait(trader, 101))).isZero();
+        runForMillis(500);
+        assertThat(awaitFilledQuantity(sendBuyWithLongWait(trader, 100))).isEqualTo(100);
+    }
+
+    @Test
+    void timeZoneThatReturnsToThePreviousDateKeepsItsUse() {
+        loadZoneWithMidnightIn(4);
+        assertThat(awaitFilledQuantity(sendBuyWithLongWait(traderA, 800))).isEqualTo(800);
+        runForMillis(9_000);
+        assertThat(buy(traderB, 50)).isEqualTo(50);
+
+        loadZoneWithMidnightIn(8);
+
+        assertThat(awaitFilledQuantity(sendBuyWithLongWait(traderC, 51))).isZero();
+        runForMillis(500);
+        assertThat(awaitFilledQuantity(sendBuyWithLongWait(traderC, 50))).isEqualTo(50);
+        runForMillis(12_000);
+        assertThat(awaitFilledQuantity(sendBuyWithLongWait(traderC, 900))).isEqualTo(900);
+    }
+
+    @Test
+    void timeZoneThatStartsTheNextDateKeepsTheUseSinceItsMidnight() {
+        loadZoneWithMidnightIn(3_600);
+        runForMillis(6_000);
+        assertThat(buy(traderA, 800)).isEqualTo(800);
+
+        loadZoneWithMidnightIn(-6);
+
+        assertThat(awaitFilledQuantity(sendBuyWithLongWait(traderB, 101))).isZero();
+        runForMillis(500);
+        assertThat(awaitFilledQuantity(sendBuyWithLongWait(traderB, 100))).isEqualTo(100);
+    }
+
+    @Test
+    void newTimeZoneDoesNotIssueAgainWhatALostSiteHadFetched() {
+        assertThat(buy(traderC, 900)).isEqualTo(900);
+        runForMillis(500);
+        destroySite("c");
+        simulation.awaitResult(simulation.getOperator("a").retireSite("c"));
+
+        loadZoneWithMidnightIn(3_600);
+
+        assertThat(awaitFilledQuantity(sendBuyWithLongWait(traderA, 1))).isZero();
+    }
+
+    @Test
+    void restoredVenueFillsNothingOnTheDayOfTheRestore() {
+        loadZoneWithMidnightIn(2 * 3_600);
+        SimulatedBackup backup = new SimulatedBackup();
+        backup.takeBackup(simulation.getCluster(), 0);
+        RestoredVenue venue = new RestoredVenue(simulation.getCluster(), backup, Duration.ofHours(4));
+        venue.runUntilNone(
+                () -> ConvergenceChecker.findUnreadyNode(venue.getCluster().getNodes()));
+        venue.getCluster().getScheduler().runFor(Duration.ofSeconds(3));
+
+        assertThat(FirmPage.readAllPages(argument -> venue.runCommand(0, "firms.list", argument))
+                        .firms()
+                        .getFirst()
+                        .usageBySite()
+                        .values())
+                .map(FirmPage.SiteUsage::available)
+                .containsExactly(0L, 0L, 0L);
+    }
+
     @Test
     void firmWithoutTradersCannotBeLimited() {
         runRows("accounts.define", List.of(List.of("dealer-1", "dealer", "", "", "", "", "", "Bank")));
@@ -291,6 +382,12 @@ class DailyLimitScenarioTest extends Scenario {
     /** The wait also covers the quota that a replacement has to fetch. */
     private TrackedRequest<Order> sendBuyWithLongWait(SimulatedClient trader, long quantity) {
         return trader.send(id -> Order.buy(id, getInstrument(), PRICE, quantity).withQuotaWait(Duration.ofSeconds(1)));
+    }
+
+    private void loadZoneWithMidnightIn(int delaySeconds) {
+        ShortNight night =
+                ShortNight.startingIn(simulation.getCluster().getScheduler().getWallNanos(), delaySeconds, 2, 0, false);
+        runRows("schedule.load", night.createSchedule().encodeRows());
     }
 
     private void assignFirm(String firm, String... traderNames) {

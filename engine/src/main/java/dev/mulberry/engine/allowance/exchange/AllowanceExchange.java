@@ -12,6 +12,7 @@ import dev.mulberry.engine.ledger.Request;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.site.ShardClock;
+import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.Table;
 import dev.mulberry.protocol.Protocol;
@@ -70,20 +71,23 @@ public final class AllowanceExchange {
         localSite = state.getLocalSite();
     }
 
-    /** Applies the operator's limit. A shard returns what its pool granted under a higher one. */
+    /**
+     * Applies the operator's limit. A shard returns what its pool granted under a higher one, or before there was none.
+     */
     public void applyLimit(DailyLimitCommandDecoder command) {
         int firmId = command.firmId();
         if (firmId == 0 || !Request.isValidId(firmId) || command.shardId() >= command.shardCount()) {
             return;
         }
-        boolean isReduction = command.reductionTotal() > allowances.getReductionTotal(firmId);
+        boolean isReduction = command.reductionTotal() > allowances.getReductionTotal(firmId)
+                || (allowances.countsAllFirms() && !allowances.isLimited(firmId));
         allowances.setLimit(
                 firmId,
                 new DailyLimit(command.maxValue(), command.reductionTotal(), command.active() != 0),
                 command.shardId(),
                 command.shardCount());
         if (isReduction && !allowances.isPool(firmId)) {
-            transferAllowance(openPoolLink(firmId), allowances.getBalance(firmId));
+            returnBalance(openPoolLink(firmId));
         }
         refreshFirm(firmId);
     }
@@ -95,6 +99,8 @@ public final class AllowanceExchange {
         }
         if (!allowances.isPool(firmId)) {
             sendRequest(openPoolLink(firmId), 0, 0);
+        } else if (allowances.isCounting(firmId)) {
+            repeatCount(firmId);
         } else if (allowances.needsRefresh(firmId, allowances.getDay(firmId))) {
             collectAllowance(firmId, Math.max(0, -allowances.getBalance(firmId)));
             requestFromPeers(firmId, 0);
@@ -102,11 +108,11 @@ public final class AllowanceExchange {
     }
 
     /** Applies another shard's message, unless it is of another day or incarnation. */
-    public void applyMessage(AllowanceCommandDecoder command) {
+    public void applyMessage(AllowanceCommandDecoder command, int blockLength) {
         int firmId = command.firmId();
         int site = command.senderSite();
         if (!prepareFirm(firmId)
-                || command.day() != allowances.getDay(firmId)
+                || command.day() != allowances.getDayId(firmId)
                 || !membership.isActive(site)
                 || command.senderIncarnation() != membership.getIncarnation(site)
                 || command.recipientIncarnation() != membership.getIncarnation(localSite)) {
@@ -123,7 +129,14 @@ public final class AllowanceExchange {
             allowances.raiseSettledTotal(firmId, site, command.settledTotal());
             allowances.raiseSettledTotal(firmId, localSite, command.recipientSettledTotal());
         }
-        if (command.isRequest() != 0) {
+        if (allowances.countsAllFirms()) {
+            boolean isSenderCounting = blockLength >= AllowanceCommandDecoder.BLOCK_LENGTH && command.isCounting() != 0;
+            recordCount(firmId, link, command, isSenderCounting);
+        }
+        if (site != localSite && allowances.getUncountedShards(firmId) != 0) {
+            // An answer would tell the peer that this site is counted.
+            repeatCount(firmId);
+        } else if (command.isRequest() != 0) {
             long inFlight = links.getSent(link) - command.receivedTotal();
             if (site == localSite) {
                 serveShard(firmId, link, inFlight, command);
@@ -153,7 +166,7 @@ public final class AllowanceExchange {
 
     /** Asks ahead of need if an order of {@code value} may leave little. */
     void refillIfLow(int firmId, long value) {
-        if (allowances.getAvailable(firmId) - value >= allowances.getRefillThreshold(firmId)) {
+        if (allowances.getUnwithheld(firmId) - value >= allowances.getRefillThreshold(firmId)) {
             return;
         }
         if (allowances.isPool(firmId)) {
@@ -173,6 +186,54 @@ public final class AllowanceExchange {
         return true;
     }
 
+    /** Pays a shard's debt, or takes a peer's word that it has none. A peer that has ended its count speaks for all. */
+    private void recordCount(int firmId, int link, AllowanceCommandDecoder command, boolean isSenderCounting) {
+        boolean wasCounting = allowances.isCounting(firmId);
+        if (links.getSite(link) == localSite) {
+            transferAllowance(
+                    link, Math.max(0, -command.available() - (links.getSent(link) - command.receivedTotal())));
+            boolean hadUncountedShards = allowances.getUncountedShards(firmId) != 0;
+            allowances.recordCountedShard(firmId, links.getShardId(link));
+            if (hadUncountedShards && allowances.getUncountedShards(firmId) == 0) {
+                sendPeerRequests(firmId, 0);
+            }
+        } else if (command.available() >= 0) {
+            allowances.recordCountedSites(firmId, isSenderCounting ? Sites.toSet(links.getSite(link)) : Sites.ALL);
+        }
+        if (wasCounting && !allowances.isCounting(firmId)) {
+            grantToAllShards(firmId);
+        }
+    }
+
+    /** Asks the shards that the pool has yet to count or, once there are none, the peers. */
+    private void repeatCount(int firmId) {
+        if (!tryStartInterval(firmId, NEXT_RECALL_NANOS, POOL_RETRY_NANOS)) {
+            return;
+        }
+        long shards = allowances.getUncountedShards(firmId);
+        state.budget().spendRows(Long.bitCount(shards));
+        for (; shards != 0; shards &= shards - 1) {
+            sendRequest(openLink(firmId, localSite, Long.numberOfTrailingZeros(shards)), 0, 0);
+        }
+        sendPeerRequests(firmId, 0);
+    }
+
+    private void grantToAllShards(int firmId) {
+        long amount = computeGrantTarget(allowances.getAvailable(firmId));
+        state.budget().spendRows(allowances.getShardCount());
+        for (int shardId = 0; shardId < allowances.getShardCount(); shardId++) {
+            if (shardId != allowances.getShardId()) {
+                int link = openLink(firmId, localSite, shardId);
+                transferAllowance(link, amount);
+                sendAnswer(link);
+            }
+        }
+    }
+
+    private void returnBalance(int link) {
+        transferAllowance(link, Math.max(0, allowances.getBalance(links.getFirmId(link))));
+    }
+
     private void onPoolMessage(int firmId, int link, long amount, AllowanceCommandDecoder command) {
         demands.set(firmId, WAITING_VALUE, Math.max(0, demands.get(firmId, WAITING_VALUE) - amount));
         boolean isUncovered = amount > 0 && command.coveredTotal() < allowances.getReductionTotal(firmId);
@@ -189,7 +250,9 @@ public final class AllowanceExchange {
             allowances.recordPoolAnswer(firmId, isRecall ? 0 : computeGrantTarget(command.available()) / 2);
         }
         if (isUncovered || isRecall) {
-            transferAllowance(link, isUncovered || !isAwaited ? allowances.getBalance(firmId) : 0);
+            if (isUncovered || !isAwaited) {
+                returnBalance(link);
+            }
             sendAnswer(link);
         }
     }
@@ -216,7 +279,8 @@ public final class AllowanceExchange {
     private void servePeer(int firmId, int link, long inFlight, AllowanceCommandDecoder request) {
         if (request.reductionTotal() >= allowances.getReductionTotal(firmId)) {
             long debt = Math.max(0, -request.available());
-            boolean hasPriority = hasDemand(firmId) && localSite < links.getSite(link);
+            boolean hasPriority =
+                    allowances.isCounting(firmId) || (hasDemand(firmId) && localSite < links.getSite(link));
             long shortfall = hasPriority ? debt : Math.max(debt, request.shortfall());
             long surplus =
                     hasDemand(firmId) ? 0 : allowances.getAvailable(firmId) - shortfall - request.available() - debt;
@@ -233,6 +297,10 @@ public final class AllowanceExchange {
     }
 
     private void collectForOrder(int firmId, long shortfall) {
+        if (allowances.isCounting(firmId)) {
+            repeatCount(firmId);
+            return;
+        }
         demands.set(firmId, DEMAND_END_NANOS, getNowNanos() + DEMAND_LIFETIME_NANOS);
         collectAllowance(firmId, shortfall);
     }
@@ -265,7 +333,13 @@ public final class AllowanceExchange {
     }
 
     private void requestFromPeers(int firmId, long shortfall) {
-        if (shortfall == 0 && !tryStartInterval(firmId, NEXT_REFILL_NANOS, POOL_REFILL_NANOS)) {
+        if (shortfall != 0 || tryStartInterval(firmId, NEXT_REFILL_NANOS, POOL_REFILL_NANOS)) {
+            sendPeerRequests(firmId, shortfall);
+        }
+    }
+
+    private void sendPeerRequests(int firmId, long shortfall) {
+        if (allowances.getUncountedShards(firmId) != 0) {
             return;
         }
         for (int site = 0; site < state.settings().siteCount(); site++) {
@@ -301,7 +375,7 @@ public final class AllowanceExchange {
     }
 
     private int openLink(int firmId, int site, int shardId) {
-        return links.openLink(firmId, site, shardId, allowances.getDay(firmId), membership.getIncarnation(site));
+        return links.openLink(firmId, site, shardId, allowances.getDayId(firmId), membership.getIncarnation(site));
     }
 
     private void transferAllowance(int link, long amount) {
@@ -322,7 +396,7 @@ public final class AllowanceExchange {
         long balance = allowances.getBalance(firmId);
         message.wrapAndApplyHeader(buffer, 0, header)
                 .firmId(firmId)
-                .day(allowances.getDay(firmId))
+                .day(allowances.getDayId(firmId))
                 .senderSite((short) localSite)
                 .senderShardId((short) allowances.getShardId())
                 .senderIncarnation(membership.getIncarnation(localSite))
@@ -331,13 +405,14 @@ public final class AllowanceExchange {
                 .sentTotal(links.getSent(link))
                 .receivedTotal(links.getReceived(link))
                 .used(allowances.getUsed(firmId))
-                .available(balance < 0 ? balance : Math.max(0, allowances.getAvailable(firmId)))
+                .available(balance < 0 ? balance : Math.max(0, allowances.getUnwithheld(firmId)))
                 .shortfall(shortfall)
                 .waitingValue(waitingValue)
                 .reductionTotal(allowances.getReductionTotal(firmId))
                 .settledTotal(allowances.getSettledTotal(firmId, localSite))
                 .coveredTotal(allowances.getCoveredTotal(firmId))
-                .recipientSettledTotal(allowances.getSettledTotal(firmId, links.getSite(link)));
+                .recipientSettledTotal(allowances.getSettledTotal(firmId, links.getSite(link)))
+                .isCounting((short) (allowances.isCounting(firmId) ? 1 : 0));
         listener.onAllowanceMessage(links.getSite(link), links.getShardId(link), buffer);
     }
 }

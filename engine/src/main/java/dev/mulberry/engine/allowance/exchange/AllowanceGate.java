@@ -112,7 +112,7 @@ public final class AllowanceGate {
                 refusals.set(firmId, REFUSED_VALUE, value);
                 refusals.set(firmId, REFUSAL_END_NANOS, nowNanos + REFUSAL_NANOS);
                 refusals.set(firmId, REFUSAL_MAX_VALUE, allowances.getMaxValue(firmId));
-                refusals.setInt(firmId, REFUSAL_DAY, allowances.getDay(firmId));
+                refusals.setInt(firmId, REFUSAL_DAY, allowances.getDayId(firmId));
             }
             return Decision.EXPIRE;
         }
@@ -132,6 +132,6 @@ public final class AllowanceGate {
         return state.clock().getShardTimeNanos() < refusals.get(firmId, REFUSAL_END_NANOS)
                 && value >= refusals.get(firmId, REFUSED_VALUE)
                 && refusals.get(firmId, REFUSAL_MAX_VALUE) == allowances.getMaxValue(firmId)
-                && refusals.getInt(firmId, REFUSAL_DAY) == allowances.getDay(firmId);
+                && refusals.getInt(firmId, REFUSAL_DAY) == allowances.getDayId(firmId);
     }
 }
