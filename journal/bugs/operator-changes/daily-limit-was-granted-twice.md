@@ -7,8 +7,9 @@
 | A venue was restored from the previous evening's backup, and the firm filled its limit again | The day without shares was counted from the `VENUE_RESTORED` event, which is stamped just after the shard's last backed-up event |
 | A first limit was set while site c was cut off. The firm filled it at c, and again after the heal | A shard counted fills only while it knew a limit |
 | A New York schedule was loaded after midnight UTC. That date got two limits, and the next none | A day that had begun never ended, so fills of the earlier date were charged to it. A move to the east likewise forgot the fills since the new midnight |
+| A leader's clock was 180 days fast for 2 s, in the hour before local midnight | The UTC offset came from the unchecked wall clock, so summer time started the next day |
 
-**Fix.** The bootstrap gives each shard the time of the restore's control change. The first checked wall time caps it, in case that host's clock was fast.
+**Fix.** The offset follows a checked wall time, or else the shard's last timestamp. The bootstrap gives each shard the time of the restore's control change. The first checked wall time caps it, in case that host's clock was fast.
 
 From rules version 7 every shard counts the fills of every firm. Without a limit that leaves a negative balance, a debt. After a first limit the pool *counts*: it has nothing available until it has paid each
 shard's debt, and each peer has reported that it has none. The existing exchange then moves allowance to the debts. A new time zone starts the day again under a new id, which resets the links' totals.

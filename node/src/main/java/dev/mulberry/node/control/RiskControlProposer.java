@@ -1,5 +1,6 @@
 package dev.mulberry.node.control;
 
+import dev.mulberry.clock.HybridTimestamp;
 import dev.mulberry.engine.RiskCommandWriter;
 import dev.mulberry.engine.allowance.Allowances;
 import dev.mulberry.engine.allowance.LimitDays;
@@ -82,9 +83,7 @@ final class RiskControlProposer {
                 || data.getVersion() < shard.getEngine().getControls().getControlVersion()) {
             return;
         }
-        // Only the season matters. A shard must have the offset before a firm's first fill, even without reference
-        // time.
-        long wallNanos = shard.getLoopContext().getTimeSource().getWallNanos();
+        long wallNanos = readSeasonNanos();
         int offsetSeconds = data.getTimeZone()
                 .getRules()
                 .getOffset(Instant.EPOCH.plusNanos(wallNanos))
@@ -94,6 +93,21 @@ final class RiskControlProposer {
         if (offsetSeconds != days.getUtcOffsetSeconds() || zoneChangeCount != days.getZoneChangeCount()) {
             proposeCommand(commands.writeTimeZone(data.getVersion(), offsetSeconds, zoneChangeCount));
         }
+    }
+
+    /**
+     * A shard needs the offset before its next fill, even if its clock fails the check. A wrong season can start a day.
+     */
+    private long readSeasonNanos() {
+        long checkedNanos = shard.getNodeContext().getClockGuard().readCheckedWallNanos();
+        if (checkedNanos != HybridTimestamp.UNSTAMPED) {
+            return checkedNanos;
+        }
+        long lastTimestamp =
+                shard.getEngine().getLastTimestamp(shard.getNodeContext().getSite());
+        return lastTimestamp > 0
+                ? lastTimestamp
+                : shard.getLoopContext().getTimeSource().getWallNanos();
     }
 
     private void proposeCommand(int length) {

@@ -12,6 +12,7 @@ import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.TimeInForce;
+import dev.mulberry.protocol.TradingSchedule;
 import dev.mulberry.simulator.RestoredVenue;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.check.ConvergenceChecker;
@@ -19,11 +20,19 @@ import dev.mulberry.simulator.check.TrackedRequest;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
+import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.simulator.workload.ShortNight;
 import dev.mulberry.simulator.workload.SimulatedBackup;
 import dev.mulberry.simulator.workload.SimulatedClient;
+import java.time.DayOfWeek;
 import java.time.Duration;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -323,15 +332,32 @@ class DailyLimitScenarioTest extends Scenario {
 
     @Test
     void timeZoneThatStartsTheNextDateKeepsTheUseSinceItsMidnight() {
-        loadZoneWithMidnightIn(3_600);
-        runForMillis(6_000);
         assertThat(buy(traderA, 800)).isEqualTo(800);
 
-        loadZoneWithMidnightIn(-6);
+        // The simulation starts at 08:00 UTC, which is 01:00 of the next date here.
+        loadZone(ZoneOffset.ofHours(17));
 
         assertThat(awaitFilledQuantity(sendBuyWithLongWait(traderB, 101))).isZero();
         runForMillis(500);
         assertThat(awaitFilledQuantity(sendBuyWithLongWait(traderB, 100))).isEqualTo(100);
+    }
+
+    @Test
+    void clockInAnotherSeasonDoesNotChangeTheOffset() {
+        loadZone(ZoneId.of("America/New_York"));
+        SimulatedNode leader = awaitLeader("a");
+
+        simulation.getNodes("a").forEach(node -> node.getClock().setOffset(Duration.ofDays(180)));
+        runForMillis(2_500);
+
+        assertThat(leader.getShard(0)
+                        .getEngine()
+                        .getControls()
+                        .getAllowances()
+                        .getDays()
+                        .getUtcOffsetSeconds())
+                .isEqualTo(-5 * 3_600);
+        simulation.getNodes("a").forEach(node -> node.getClock().setOffset(Duration.ZERO));
     }
 
     @Test
@@ -382,6 +408,19 @@ class DailyLimitScenarioTest extends Scenario {
     /** The wait also covers the quota that a replacement has to fetch. */
     private TrackedRequest<Order> sendBuyWithLongWait(SimulatedClient trader, long quantity) {
         return trader.send(id -> Order.buy(id, getInstrument(), PRICE, quantity).withQuotaWait(Duration.ofSeconds(1)));
+    }
+
+    private void loadZone(ZoneId zone) {
+        TradingSchedule schedule = new TradingSchedule(
+                zone,
+                EnumSet.allOf(DayOfWeek.class),
+                LocalTime.of(0, 1),
+                LocalTime.of(0, 2),
+                LocalTime.of(23, 59),
+                false,
+                Set.of(),
+                Map.of());
+        runRows("schedule.load", schedule.encodeRows());
     }
 
     private void loadZoneWithMidnightIn(int delaySeconds) {
