@@ -260,6 +260,13 @@ final class EntryProcessor {
                         entryHeader.earliestReferenceNanos(),
                         entryHeader.latestReferenceNanos(),
                         entryHeader.newLeadership() != 0);
+        if (state.controls().getRulesVersion() >= ShardClock.MIN_GAP_RULES_VERSION) {
+            state.clock()
+                    .recordMinGap(
+                            entryHeader.earliestReferenceNanos(),
+                            entryHeader.latestReferenceNanos(),
+                            entryHeader.newLeadership() != 0);
+        }
         long elapsedNanos = state.clock().getElapsedNanos();
         int site = state.getLocalSite();
         state.contacts().recordSilence(Sites.getFirstPeer(site), entryHeader.firstPeerSilenceMillis(), elapsedNanos);

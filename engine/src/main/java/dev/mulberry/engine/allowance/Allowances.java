@@ -325,6 +325,10 @@ public final class Allowances {
         return table.get(firmId, SETTLED_TOTALS + site);
     }
 
+    public boolean hasShare(int firmId) {
+        return Sites.contains(table.getInt(firmId, SHARING_SITES), localSite);
+    }
+
     public long getCoveredTotal(int firmId) {
         return table.get(firmId, COVERED_TOTAL);
     }
@@ -338,6 +342,13 @@ public final class Allowances {
     public void recordPoolAnswer(int firmId, long refillThreshold) {
         table.set(firmId, REFILL_THRESHOLD, refillThreshold);
         table.setInt(firmId, AWAITS_POOL, 0);
+    }
+
+    /**
+     * Sets whether the leader keeps calling {@code AllowanceExchange.refreshFirm}, until another shard has answered.
+     */
+    public void setAwaitsAnswer(int firmId, boolean awaitsAnswer) {
+        table.setInt(firmId, AWAITS_POOL, awaitsAnswer ? 1 : 0);
     }
 
     /** Makes a pool refill at half of a share, and another shard ask its pool until that answers. */
@@ -380,7 +391,7 @@ public final class Allowances {
      */
     private void updateSettlement(int firmId) {
         int sharingSites = table.getInt(firmId, SHARING_SITES);
-        boolean hasShare = Sites.contains(sharingSites, localSite);
+        boolean hasShare = hasShare(firmId);
         long reductionTotal = getReductionTotal(firmId);
         long withheld = 0;
         for (int site = 0; site < MAX_SITE_COUNT; site++) {

@@ -10,6 +10,12 @@ package dev.mulberry.engine.allowance;
 public record DailyLimit(long maxValue, long reductionTotal, boolean active) {
     public static final int FIRST_RULES_VERSION = 6;
 
+    /**
+     * From this version, a limit that has room changes no order's fills, and allowance that no order needs returns to
+     * where it came from.
+     */
+    public static final int NEUTRAL_RULES_VERSION = 7;
+
     public static final DailyLimit NONE = new DailyLimit(0, 0, false);
 
     /** Leaves room to add the reductions to any balance. */

@@ -97,8 +97,22 @@ public final class LimitDays {
      * {@code day}.
      */
     public boolean isReplacementDay(int day) {
-        return membership.getIncarnation(localSite) > 0
-                && day <= toDay(Math.max(membership.getJoinTimestamp(localSite), restoreNanos) + HANDOVER_MARGIN_NANOS);
+        return isReplacementDay(localSite, day);
+    }
+
+    /**
+     * Returns whether {@code site} is a replacement whose predecessor was closed too early to have a share of
+     * {@code day}. A site that joined that late itself may not have seen the closure.
+     */
+    public boolean hasPredecessorWithoutShare(int site, int day) {
+        return isReplacementDay(site, day)
+                && !isReplacementDay(day)
+                && day > toDay(closureTimestamp + HANDOVER_MARGIN_NANOS);
+    }
+
+    private boolean isReplacementDay(int site, int day) {
+        return membership.getIncarnation(site) > 0
+                && day <= toDay(Math.max(membership.getJoinTimestamp(site), restoreNanos) + HANDOVER_MARGIN_NANOS);
     }
 
     /**

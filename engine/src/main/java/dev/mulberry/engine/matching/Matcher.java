@@ -235,7 +235,7 @@ public final class Matcher {
                     .getInstruments()
                     .computeValue(order.getInstrumentId(), postings.getPrice(posting), quantity);
             protections.addFill(
-                    postings.getAccountId(posting), value, state.clock().getShardTimeNanos());
+                    postings.getAccountId(posting), value, state.clock().getMinElapsedNanos());
         }
         fillHandler.accept(posting);
     }

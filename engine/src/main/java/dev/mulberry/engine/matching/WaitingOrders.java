@@ -44,6 +44,7 @@ public final class WaitingOrders extends RequestRows {
     private static final int GATHERING = LAYOUT.addInt();
     private static final int ALLOWANCE_WAIT_NANOS = LAYOUT.addLong();
     private static final int ARRIVAL_NANOS = LAYOUT.addLong();
+    private static final int LACKS_ALLOWANCE = LAYOUT.addInt();
 
     private static final int BOOK_QUEUED_QUANTITY = 0;
     private static final int BOOK_RESTING_COUNT = 1;
@@ -57,6 +58,7 @@ public final class WaitingOrders extends RequestRows {
     private final Treaps gatheringTrees;
     private final CircularLists accountLists;
     private final Table bookTotals;
+    private final AllowanceQueues allowanceQueues;
 
     /** The first key of {@link #timers}, which is read after every command. */
     private long nextTimerNanos;
@@ -73,6 +75,7 @@ public final class WaitingOrders extends RequestRows {
         accountLists =
                 new CircularLists(store, "waitingOrders.accountLists", table, PREVIOUS_OF_ACCOUNT, NEXT_OF_ACCOUNT);
         bookTotals = store.createTable("waitingOrders.bookTotals", BOOK_REVIEW_CURSOR + 1);
+        allowanceQueues = new AllowanceQueues(store);
     }
 
     public CircularLists getAccountLists() {
@@ -136,6 +139,38 @@ public final class WaitingOrders extends RequestRows {
         table.set(row, ALLOWANCE_WAIT_NANOS, NEVER - timeNanos);
     }
 
+    public AllowanceQueues getAllowanceQueues() {
+        return allowanceQueues;
+    }
+
+    /** Takes the order out of its book's allowance queue, if it is there, and makes the next one due. */
+    public void leaveAllowanceQueue(int row) {
+        if (!allowanceQueues.containsOrder(row)) {
+            return;
+        }
+        int book = getBook(row);
+        boolean wasHead = allowanceQueues.findHead(book) == row;
+        allowanceQueues.removeOrder(book, row);
+        int head = allowanceQueues.findHead(book);
+        if (wasHead && head != NO_ROW && !isSuspended(head)) {
+            setTimer(head, 0);
+        }
+    }
+
+    /** Returns whether the order waits for allowance that is overdue. It then competes for no quota. */
+    public boolean lacksAllowance(int row) {
+        return table.getInt(row, LACKS_ALLOWANCE) != 0;
+    }
+
+    public void setLacksAllowance(int row, boolean lacksAllowance) {
+        if (lacksAllowance != lacksAllowance(row)) {
+            long remaining = getRemaining(row);
+            setRemaining(row, 0);
+            table.setInt(row, LACKS_ALLOWANCE, lacksAllowance ? 1 : 0);
+            setRemaining(row, remaining);
+        }
+    }
+
     /** Returns whether the order's timer stands for a match that its step had no work left for. */
     public boolean isSuspended(int row) {
         return table.getInt(row, SUSPENDED) != 0;
@@ -180,6 +215,7 @@ public final class WaitingOrders extends RequestRows {
         if (getReviewCursor(getBook(row)) == row) {
             setReviewCursor(getBook(row), findNextInBook(row));
         }
+        leaveAllowanceQueue(row);
         setRemaining(row, 0);
         setTimer(row, NEVER);
         bookTotals.add(getBook(row), BOOK_RESTING_COUNT, isResting(row) ? -1 : 0);
@@ -240,7 +276,7 @@ public final class WaitingOrders extends RequestRows {
         return priorityTrees.findNext(row);
     }
 
-    /** Returns the remaining quantity of the book's IOC and FOK orders. */
+    /** Returns the remaining quantity of the book's IOC and FOK orders, except those that lack allowance. */
     public long getQueuedQuantity(int book) {
         return getBookTotal(book, BOOK_QUEUED_QUANTITY);
     }
@@ -331,7 +367,7 @@ public final class WaitingOrders extends RequestRows {
     }
 
     private void setRemaining(int row, long remaining) {
-        if (!isResting(row)) {
+        if (!isResting(row) && !lacksAllowance(row)) {
             bookTotals.add(getBook(row), BOOK_QUEUED_QUANTITY, remaining - table.get(row, REMAINING));
             if (controls.getRulesVersion() >= WEIGHTED_QUEUE_RULES_VERSION) {
                 priorityTrees.setWeight(row, remaining);

@@ -137,7 +137,7 @@ final class BookReviewer {
             } else {
                 skippedRowCount += budget.getSpentRowCount() - spentBefore;
             }
-            if (orders.isLive(row) && orders.hasTimer(row) && !orders.isSuspended(row)) {
+            if (orders.isLive(row) && orders.hasTimer(row) && !orders.isSuspended(row) && !orders.lacksAllowance(row)) {
                 quantityAhead = Math.min(quantityAhead + orders.getRemaining(row), MAX_QUANTITY_AHEAD);
             }
             row = nextRow;

@@ -2,6 +2,7 @@ package dev.mulberry.engine.order;
 
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
+import dev.mulberry.engine.allowance.DailyLimit;
 import dev.mulberry.engine.allowance.exchange.AllowanceGate;
 import dev.mulberry.engine.block.BlockClaims;
 import dev.mulberry.engine.block.BlockMatcher;
@@ -72,6 +73,8 @@ final class OrderExecutor {
         TIMED_OUT,
         /** The order waits for allowance of its firm's daily limit. */
         ALLOWANCE_REQUESTED,
+        /** An order that precedes this one waits for allowance. */
+        POSTPONED,
         NO_ALLOWANCE
     }
 
@@ -90,6 +93,7 @@ final class OrderExecutor {
     private final BlockMatcher blockMatcher;
     private final BlockClaims claims;
     private final AllowanceGate allowanceGate;
+    private final AllowancePriority allowancePriority;
     private final AccountPacer pacer;
     private final PriceEvidence evidence;
     private final Order waitingOrder = new Order();
@@ -131,6 +135,7 @@ final class OrderExecutor {
         this.blockMatcher = blockMatcher;
         this.claims = claims;
         this.allowanceGate = allowanceGate;
+        allowancePriority = new AllowancePriority(state, orders, allowanceGate);
         pacer = new AccountPacer(state);
         evidence = new PriceEvidence(state, log);
     }
@@ -174,6 +179,8 @@ final class OrderExecutor {
             orders.setSuspended(row, false);
             orders.setProtectionEndNanos(row, 0);
             orders.setAllowanceWaitNanos(row, WaitingOrders.NEVER);
+            orders.setLacksAllowance(row, false);
+            orders.leaveAllowanceQueue(row);
         } else {
             orders.loadOrder(row, waitingOrder);
             orders.removeOrder(row);
@@ -210,14 +217,24 @@ final class OrderExecutor {
      * order.
      */
     private Outcome runAttempt(Order order, int row, long quantityAhead, Discount discount) {
-        AllowanceGate.Decision decision = allowanceGate.checkOrder(order, row);
-        if (decision != AllowanceGate.Decision.MATCH) {
-            return decision == AllowanceGate.Decision.WAIT ? Outcome.ALLOWANCE_REQUESTED : Outcome.NO_ALLOWANCE;
-        }
         boolean chargedInAdvance = row != NO_ROW && orders.isSuspended(row);
         search.beginSearch(chargedInAdvance || !(budget.isExhausted() || pacer.isThrottled(order.getAccountId())));
         long spentBefore = budget.getSpentRowCount();
-        Outcome outcome = matchAndPlan(order, row, quantityAhead, discount);
+        AllowanceGate.Decision decision = allowanceGate.checkOrder(order, row, search);
+        if (state.controls().getRulesVersion() < DailyLimit.NEUTRAL_RULES_VERSION) {
+            // Earlier rules charge the account only for a match.
+            chargedInAdvance &= decision == AllowanceGate.Decision.MATCH;
+            spentBefore = budget.getSpentRowCount();
+        }
+        Outcome outcome = switch (decision) {
+            case MATCH ->
+                allowancePriority.tryAdmitOrder(order, row)
+                        ? matchAndPlan(order, row, quantityAhead, discount)
+                        : Outcome.POSTPONED;
+            case WAIT -> Outcome.ALLOWANCE_REQUESTED;
+            case EXPIRE -> Outcome.NO_ALLOWANCE;
+            case SUSPEND -> Outcome.SUSPENDED;
+        };
         long rowCount = budget.getSpentRowCount() - spentBefore - search.getRemovedRowCount();
         if (chargedInAdvance || rowCount > SearchLimit.SHORT_WALK_ROWS) {
             pacer.chargeRows(order.getAccountId(), rowCount - (chargedInAdvance ? SearchLimit.LONG_WALK_ROWS : 0));
@@ -427,7 +444,7 @@ final class OrderExecutor {
                     : Reason.NONE;
         }
         return switch (outcome) {
-            case FILLED, KEEP_WAITING, ALLOWANCE_REQUESTED -> Reason.NONE;
+            case FILLED, KEEP_WAITING, ALLOWANCE_REQUESTED, POSTPONED -> Reason.NONE;
             case NO_ALLOWANCE -> Reason.DAILY_VALUE_LIMIT;
             case SUSPENDED ->
                 pacer.getDelayNanos(order.getAccountId()) > MAX_SUSPENSION_NANOS ? Reason.OVERLOADED : Reason.NONE;
@@ -447,6 +464,11 @@ final class OrderExecutor {
         orders.setSuspended(row, false);
         if (outcome == Outcome.ALLOWANCE_REQUESTED) {
             orders.setTimer(row, allowanceGate.continueWait(row));
+            allowancePriority.recordWait(order, row);
+            return;
+        }
+        if (outcome == Outcome.POSTPONED) {
+            allowancePriority.postponeOrder(order, row);
             return;
         }
         if (!awaitsBetterPrice) {

@@ -221,7 +221,7 @@ public final class QuotaGranter {
         int row = orders.findBest(grant.book);
         for (int count = 0; row != NO_ROW && count < MAX_EXAMINED_ROWS; count++) {
             state.budget().spendRows(1);
-            if (!orders.isGathering(row) && isOlderThanRequest(row)) {
+            if (!orders.isGathering(row) && !orders.lacksAllowance(row) && isOlderThanRequest(row)) {
                 addIfFillable(row);
             }
             row = orders.findNextInBook(row);

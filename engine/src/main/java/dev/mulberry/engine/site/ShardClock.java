@@ -17,6 +17,8 @@ public final class ShardClock {
     /** From this version, quota waits and suspension timeouts count in elapsed time, and each match checks them. */
     public static final int DEADLINE_RULES_VERSION = 5;
 
+    public static final int MIN_GAP_RULES_VERSION = 7;
+
     /** Stands for a gap across which reference time was set back, and whose length is therefore unknown. */
     private static final long UNKNOWN_GAP_NANOS = TimeUnit.DAYS.toNanos(1);
 
@@ -46,6 +48,12 @@ public final class ShardClock {
     /** The lower bound of reference time minus shard time at the last stamped entry, or 0 before the first. */
     private long referenceOffsetNanos;
 
+    /** Like {@link #gapSumNanos}, from the lower bound of each gap. */
+    private long minGapSumNanos;
+
+    /** Like {@link #referenceOffsetNanos}, from the upper bound. */
+    private long latestOffsetNanos;
+
     private long shardTimeNanos;
     private long lastTimestamp;
 
@@ -68,6 +76,8 @@ public final class ShardClock {
         store.addScalar("shardClock.gapSumNanos", () -> gapSumNanos, value -> gapSumNanos = value);
         store.addScalar(
                 "shardClock.referenceOffsetNanos", () -> referenceOffsetNanos, value -> referenceOffsetNanos = value);
+        store.addScalar("shardClock.minGapSumNanos", () -> minGapSumNanos, value -> minGapSumNanos = value);
+        store.addScalar("shardClock.latestOffsetNanos", () -> latestOffsetNanos, value -> latestOffsetNanos = value);
     }
 
     public void beginEntry(long entryWallNanos, long entryShardTimeNanos) {
@@ -101,6 +111,25 @@ public final class ShardClock {
             gapSumNanos += gapNanos >= 0 ? gapNanos : UNKNOWN_GAP_NANOS;
         }
         referenceOffsetNanos = earliestNanos - shardTimeNanos;
+    }
+
+    /** Like {@link #recordReferenceTime}, for {@link #getMinElapsedNanos}. */
+    public void recordMinGap(long earliestNanos, long latestNanos, boolean newLeadership) {
+        if (wallNanos == HybridTimestamp.UNSTAMPED) {
+            return;
+        }
+        if (newLeadership && latestOffsetNanos != 0) {
+            minGapSumNanos += Math.max(0, earliestNanos - shardTimeNanos - latestOffsetNanos);
+        }
+        latestOffsetNanos = latestNanos - shardTimeNanos;
+    }
+
+    /**
+     * Returns shard time plus the time for which the shard certainly had no leader. It never runs ahead of real time.
+     * Before {@link #MIN_GAP_RULES_VERSION} it is shard time.
+     */
+    public long getMinElapsedNanos() {
+        return shardTimeNanos + minGapSumNanos;
     }
 
     /** Steps whose ranges overlap count as one. */

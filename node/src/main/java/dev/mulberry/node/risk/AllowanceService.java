@@ -17,6 +17,7 @@ import dev.mulberry.node.shard.ShardService;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.collections.LongArrayQueue;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -30,8 +31,11 @@ public final class AllowanceService implements ShardService {
     private static final int FIRMS_PER_STEP = 1024;
     private static final int REFRESHES_PER_STEP = 32;
 
-    /** A message is dropped, and later repeated, rather than added to a longer backlog. */
-    private static final long MAX_UNAPPLIED_BYTES = 1 << 20;
+    /**
+     * About 1 MiB. A further message is dropped, and later repeated. The shard's other backlog does not count, because
+     * an order may await the message.
+     */
+    private static final int MAX_UNAPPLIED_COMMAND_COUNT = 8192;
 
     private final Shard shard;
     private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
@@ -40,6 +44,9 @@ public final class AllowanceService implements ShardService {
     private final AllowanceMessageEncoder messageEncoder = new AllowanceMessageEncoder();
     private final AllowanceMessageDecoder messageDecoder = new AllowanceMessageDecoder();
     private final UnsafeBuffer command = new UnsafeBuffer();
+
+    /** The value of {@link Shard#getProposedBytes} after each command that may be unapplied. */
+    private final LongArrayQueue proposedBytesByCommand = new LongArrayQueue();
 
     private int nextFirmId;
     private long nextScanNanos;
@@ -92,7 +99,13 @@ public final class AllowanceService implements ShardService {
             messageDecoder.wrapAndApplyHeader(message, offset, headerDecoder).wrapCommand(command);
             // An order may await it.
             shard.proposeRequest(command, 0, command.capacity());
+            proposedBytesByCommand.addLong(shard.getProposedBytes());
         }
+    }
+
+    @Override
+    public void onLeadershipLost() {
+        proposedBytesByCommand.clear();
     }
 
     @Override
@@ -112,7 +125,11 @@ public final class AllowanceService implements ShardService {
     }
 
     private boolean canPropose() {
-        return shard.isLeader() && shard.canStamp() && shard.getUnappliedBytes() < MAX_UNAPPLIED_BYTES;
+        long appliedBytes = shard.getProposedBytes() - shard.getUnappliedBytes();
+        while (!proposedBytesByCommand.isEmpty() && proposedBytesByCommand.peekLong() <= appliedBytes) {
+            proposedBytesByCommand.pollLong();
+        }
+        return shard.isLeader() && shard.canStamp() && proposedBytesByCommand.size() < MAX_UNAPPLIED_COMMAND_COUNT;
     }
 
     private void refreshFirms(long wallNanos) {
@@ -128,6 +145,7 @@ public final class AllowanceService implements ShardService {
                         .wrapAndApplyHeader(buffer, 0, new dev.mulberry.engine.command.MessageHeaderEncoder())
                         .firmId(nextFirmId);
                 shard.propose(buffer, 0, refresh.limit());
+                proposedBytesByCommand.addLong(shard.getProposedBytes());
             }
         }
         nextFirmId = nextFirmId < firmCount ? nextFirmId : 0;

@@ -1,5 +1,7 @@
 package dev.mulberry.node.runtime;
 
+import dev.mulberry.clock.ClockGuard;
+import dev.mulberry.clock.HybridTimestamp;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
@@ -128,10 +130,10 @@ public final class ProtectedDealers {
     }
 
     /** Takes an event of any site that {@code engine}, a leader's, has just applied. */
-    public void recordEvent(Event event, ShardEngine engine) {
+    public void recordEvent(Event event, ShardEngine engine, ClockGuard clockGuard) {
         if (event.getType() == EventType.FILL) {
             Dealer dealer = findDealer(event.getPostingAccountId());
-            if (dealer != null) {
+            if (dealer != null && isRecent(dealer, event, engine, clockGuard)) {
                 recordFill(dealer, event, engine);
             }
         } else if (event.getType() == EventType.ACCOUNT_WITHDRAWN) {
@@ -143,9 +145,20 @@ public final class ProtectedDealers {
         }
     }
 
+    /**
+     * A leader whose clock fails its check imports in unstamped entries. If it has no reference time either, it cannot
+     * tell a backlog from a burst, and leaves the count to the sites that can fill.
+     */
+    private static boolean isRecent(Dealer dealer, Event fill, ShardEngine engine, ClockGuard clockGuard) {
+        long nowNanos = engine.getEntryWallNanos() == HybridTimestamp.UNSTAMPED
+                ? clockGuard.readReferenceNanos()
+                : engine.getEntryWallNanos();
+        return nowNanos != HybridTimestamp.UNSTAMPED && fill.getWallNanos() + dealer.maxFillAgeNanos >= nowNanos;
+    }
+
     private void recordFill(Dealer dealer, Event fill, ShardEngine engine) {
         long maxValue = dealer.maxValue;
-        if (maxValue == 0 || fill.getWallNanos() + dealer.maxFillAgeNanos < engine.getEntryWallNanos()) {
+        if (maxValue == 0) {
             return;
         }
         long value = Math.min(

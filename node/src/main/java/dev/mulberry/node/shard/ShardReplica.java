@@ -218,7 +218,7 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
         }
         // A listening service would cost every event a call, whether or not any dealer is protected.
         if (engine.getControls().getQuoteProtections().isActive() && isLeader()) {
-            node.getProtectedDealers().recordEvent(event, engine);
+            node.getProtectedDealers().recordEvent(event, engine, node.getClockGuard());
         }
     }
 

@@ -302,7 +302,11 @@ public final class Checkers {
             logs.addEvent(site, committed);
             logs.recordRulesVersion(committed, shard.getEngine().getRulesVersion());
             counterpartyChecker.checkCommit(committed, shard.isLeader());
-            quoteProtectionChecker.checkCommit(getViewKey(), committed.event(), shard.getEngine());
+            quoteProtectionChecker.checkCommit(
+                    getViewKey(),
+                    committed.event(),
+                    shard.getEngine(),
+                    () -> deadlineChecker.getTrueStampNanos(committed));
             matchingChecker.checkCommit(committed, shard.getEngine());
             timestampChecker.checkCommit(getViewKey(), committed, scheduler.getWallNanos());
             requestChecker.checkCommit(committed);

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 
 /**
  * Checks the quote protection of one dealer. Once a shard's own fills reach the limit within the interval, no further
@@ -21,7 +22,7 @@ import java.util.Optional;
  * reaches all its shards and the dealer.
  */
 final class QuoteProtectionChecker {
-    private record Fill(long shardTimeNanos, long value, RequestKey order) {}
+    private record Fill(long stampNanos, long value, RequestKey order) {}
 
     private final Map<ViewKey, Deque<Fill>> fillsSinceWithdrawal = new HashMap<>();
     private int dealerId = Event.NO_ID;
@@ -36,7 +37,8 @@ final class QuoteProtectionChecker {
         intervalNanos = interval.toNanos();
     }
 
-    void checkCommit(ViewKey view, Event event, ShardEngine engine) {
+    /** {@code stampNanos} gives the true time at which {@code event} was stamped. */
+    void checkCommit(ViewKey view, Event event, ShardEngine engine, LongSupplier stampNanos) {
         if (event.getType() == EventType.QUOTE_PROTECTION_TRIGGERED) {
             require(
                     event.getAccountId() == dealerId && totalValue >= maxValue * event.get(EventField.EPOCH),
@@ -47,7 +49,7 @@ final class QuoteProtectionChecker {
         } else if (event.getType() == EventType.ACCOUNT_WITHDRAWN && event.getAccountId() == dealerId) {
             fillsSinceWithdrawal.remove(view);
         } else if (event.getType() == EventType.FILL && event.getPostingAccountId() == dealerId) {
-            checkFill(view, event, engine);
+            checkFill(view, event, engine, stampNanos.getAsLong());
         }
     }
 
@@ -68,11 +70,10 @@ final class QuoteProtectionChecker {
                 : Optional.of("a site's shards have the trigger counts " + counts + ", reported=" + isReported);
     }
 
-    private void checkFill(ViewKey view, Event event, ShardEngine engine) {
-        long shardTimeNanos = engine.getShardTimeNanos();
+    private void checkFill(ViewKey view, Event event, ShardEngine engine, long stampNanos) {
         Deque<Fill> fills = fillsSinceWithdrawal.computeIfAbsent(view, _ -> new ArrayDeque<>());
         Fill fill = new Fill(
-                shardTimeNanos,
+                stampNanos,
                 engine.getControls()
                         .computeValue(
                                 event.getInstrumentId(), event.get(EventField.PRICE), event.get(EventField.QUANTITY)),
@@ -84,7 +85,7 @@ final class QuoteProtectionChecker {
                 event,
                 windowValue,
                 maxValue);
-        fills.removeIf(earlier -> earlier.shardTimeNanos() < shardTimeNanos - intervalNanos);
+        fills.removeIf(earlier -> earlier.stampNanos() < stampNanos - intervalNanos);
         fills.add(fill);
         totalValue += fill.value();
     }

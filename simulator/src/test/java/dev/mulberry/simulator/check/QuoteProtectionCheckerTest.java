@@ -83,7 +83,7 @@ class QuoteProtectionCheckerTest {
     }
 
     private void checkEvent(Event event) {
-        checker.checkCommit(VIEW, event, getEngine(simulation));
+        checker.checkCommit(VIEW, event, getEngine(simulation), () -> 0);
     }
 
     private static ShardEngine getEngine(Simulation owner) {

@@ -38,6 +38,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -279,6 +280,100 @@ class DailyLimitScenarioTest extends Scenario {
     }
 
     @Test
+    void restingOrderKeepsItsPriorityWhileItFetchesAllowanceFromOtherSites() {
+        TrackedRequest<Order> first = restOrder(traderA, PRICE / 2 + 1, 1_500);
+        TrackedRequest<Order> second = restOrder(connectTrader("a"), PRICE / 2, 300);
+
+        dealer.send(id -> Post.offer(id, getInstrument(), PRICE / 2, 1_500));
+        runForMillis(1_500);
+
+        assertThat(first.getFilledQuantity()).isEqualTo(1_500);
+        assertThat(second.getFilledQuantity()).isZero();
+    }
+
+    @Test
+    void blockedBidDoesNotRaiseTheValueOfASell() {
+        SimulatedClient blockedDealer = connectBlockedDealer();
+        simulation.awaitOutcome(dealer.send(id -> Post.bid(id, getInstrument(), PRICE, 30_000)));
+        simulation.awaitOutcome(blockedDealer.send(id -> Post.bid(id, getInstrument(), 2 * PRICE, 1)));
+        runForMillis(300);
+
+        assertThat(awaitFilledQuantity(traderA.send(id -> Order.sell(id, getInstrument(), PRICE, 890))))
+                .isEqualTo(890);
+    }
+
+    @Test
+    void blockedOfferExpiresNoRestingOrder() {
+        SimulatedClient blockedDealer = connectBlockedDealer();
+        TrackedRequest<Order> resting = restOrder(traderA, PRICE / 2, 1_200);
+        Fault partition = dropMessages(Links.around("a"));
+
+        blockedDealer.send(id -> Post.offer(id, getInstrument(), PRICE / 2, 3));
+        runForMillis(3_000);
+
+        assertThat(resting.isFinal()).isFalse();
+        partition.heal();
+        runCommand("a", "counterparties.load", "Bank", "Fund", "true");
+    }
+
+    @Test
+    void orderWithoutAllowanceWithholdsNoQuotaAndDelaysNoLaterOrder() {
+        assertThat(buy(traderC, 900)).isEqualTo(900);
+        simulation.awaitOutcome(dealer.send(id -> Post.offer(id, getInstrument(), PRICE / 2, 900)));
+        runForMillis(300);
+        traderB.send(id -> Order.buy(id, getInstrument(), PRICE / 2, 900).withQuotaWait(Duration.ofSeconds(5)));
+        runForMillis(500);
+
+        traderB.send(id -> Order.buy(id, getInstrument(), PRICE / 2, 899));
+        TrackedRequest<Order> local = simulation.awaitAnswer(connectTrader("b").buy(10));
+        TrackedRequest<Order> remote = connectTrader("a")
+                .send(id -> Order.buy(id, getInstrument(), PRICE / 2, 890)
+                        .withTimeInForce(TimeInForce.FOK)
+                        .withPriceProtectionBps(10_000));
+
+        assertThat(local.getFilledQuantity()).isEqualTo(10);
+        assertThat(awaitFilledQuantity(remote)).isEqualTo(890);
+    }
+
+    /** The first order exceeds what is left. The second gets its allowance, but no fill. */
+    @ParameterizedTest
+    @CsvSource({"1800, 1", "1700, 1700"})
+    void allowanceThatAnOrderDidNotUseReturnsToTheOtherSites(long quantity, long minQuantity) {
+        assertThat(buy(traderA, 10)).isEqualTo(10);
+        simulation.awaitOutcome(dealer.send(id -> Post.offer(id, getInstrument(), PRICE / 2, 300)));
+        runForMillis(300);
+        assertThat(awaitFilledQuantity(traderC.send(id -> Order.buy(id, getInstrument(), PRICE / 2, quantity)
+                        .withMinQuantity(minQuantity)
+                        .withQuotaWait(Duration.ofSeconds(1)))))
+                .isZero();
+
+        runForMillis(5_000);
+        Fault partition = dropMessages(Links.around("c"));
+
+        assertThat(buy(traderA, 150) + buy(traderB, 150)).isEqualTo(300);
+        partition.heal();
+    }
+
+    @Test
+    void replacementWithholdsNothingForAPredecessorWithoutAShare() {
+        destroySite("c");
+        simulation.awaitResult(simulation.getOperator("a").retireSite("c"));
+        List<SimulatedNode> survivors = simulation.getLiveNodes();
+        survivors.forEach(SimulatedNode::kill);
+        simulation.runFor(Duration.ofHours(17));
+        survivors.forEach(SimulatedNode::start);
+        simulation.awaitReadiness();
+        setLimit(300);
+        runCommand("a", "site.join", "c");
+        simulation.replaceSite("c");
+        simulation.awaitReadiness();
+        traderB.moveToSite("c", MovePolicy.REQUIRE_SEEN_HISTORY);
+        runForMillis(3_000);
+
+        assertThat(awaitFilledQuantity(sendBuyWithLongWait(traderB, 300))).isEqualTo(300);
+    }
+
+    @Test
     void removedLimitRefusesNothing() {
         setLimit(0);
 
@@ -427,6 +522,17 @@ class DailyLimitScenarioTest extends Scenario {
         ShortNight night =
                 ShortNight.startingIn(simulation.getCluster().getScheduler().getWallNanos(), delaySeconds, 2, 0, false);
         runRows("schedule.load", night.createSchedule().encodeRows());
+    }
+
+    private TrackedRequest<Order> restOrder(SimulatedClient trader, long price, long quantity) {
+        return simulation.awaitOutcome(trader.send(
+                id -> Order.buy(id, getInstrument(), price, quantity).withTimeInForce(TimeInForce.DAY)));
+    }
+
+    private SimulatedClient connectBlockedDealer() {
+        runRows("accounts.define", List.of(List.of("dealer-2", "dealer", "", "", "", "", "", "Bank")));
+        runCommand("a", "counterparties.load", "Bank", "Fund", "false");
+        return connectDealer("a");
     }
 
     private void assignFirm(String firm, String... traderNames) {

@@ -12,6 +12,7 @@ import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
+import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import java.time.Duration;
 import java.util.List;
@@ -114,6 +115,37 @@ class QuoteProtectionScenarioTest extends Scenario {
 
         assertThat(buyInShard(traderAtB, 0, 1)).isZero();
         partition.heal();
+    }
+
+    @Test
+    void fillDoesNotCountAfterAnOutageThatOutlastsTheInterval() {
+        assertThat(buyInShard(traderAtB, 0, 20)).isEqualTo(20);
+        runForMillis(100);
+        simulation.getNodes("b").forEach(SimulatedNode::kill);
+        runForMillis(8000);
+        simulation.getNodes("b").forEach(SimulatedNode::start);
+        simulation.awaitReadiness();
+
+        assertThat(buyInShard(traderAtB, 0, 20)).isEqualTo(20);
+        runForMillis(500);
+
+        assertThat(countReports()).containsOnly(0);
+    }
+
+    @Test
+    void siteWithABadClockDoesNotCountItsBacklog() {
+        simulation.getNodes("c").forEach(SimulatedNode::kill);
+        for (int shard = 0; shard < SHARD_COUNT; shard++) {
+            assertThat(buyInShard(traderAtB, shard, 20)).isEqualTo(20);
+            runForMillis(7000);
+        }
+        simulation.getNodes("c").forEach(node -> node.getClock().setOffset(Duration.ofSeconds(2)));
+        simulation.getNodes("c").forEach(SimulatedNode::start);
+        runForMillis(4000);
+        simulation.getNodes("c").forEach(node -> node.getClock().setOffset(Duration.ZERO));
+        runForMillis(4000);
+
+        assertThat(countReports()).containsOnly(0);
     }
 
     @Test

@@ -36,6 +36,9 @@ public final class AllowanceExchange {
     /** For this long after an order's request, the allowance that arrives is kept for it. */
     private static final long DEMAND_LIFETIME_NANOS = 2 * AllowanceGate.MAX_RETRY_NANOS + POOL_RETRY_NANOS;
 
+    /** What an order has fetched stays this much longer, so that the order may succeed when it is sent again. */
+    private static final long RETURN_DELAY_NANOS = 1000 * ShardClock.NANOS_PER_MILLI;
+
     private static final RowLayout LAYOUT = new RowLayout();
     private static final int NEXT_REQUEST_NANOS = LAYOUT.addLong();
     private static final int NEXT_REFILL_NANOS = LAYOUT.addLong();
@@ -98,6 +101,7 @@ public final class AllowanceExchange {
             return;
         }
         if (!allowances.isPool(firmId)) {
+            returnExcess(firmId);
             sendRequest(openPoolLink(firmId), 0, 0);
         } else if (allowances.isCounting(firmId)) {
             repeatCount(firmId);
@@ -127,23 +131,75 @@ public final class AllowanceExchange {
         }
         if (site != localSite) {
             allowances.raiseSettledTotal(firmId, site, command.settledTotal());
-            allowances.raiseSettledTotal(firmId, localSite, command.recipientSettledTotal());
+            adoptSettledTotal(firmId, command.recipientSettledTotal());
+        } else if (amount > computeMaxIdleHolding(firmId) / 2 && hasNeutralRules()) {
+            allowances.setAwaitsAnswer(firmId, hasPeers());
         }
+        boolean isSenderCounting = blockLength >= AllowanceCommandDecoder.BLOCK_LENGTH && command.isCounting() != 0;
         if (allowances.countsAllFirms()) {
-            boolean isSenderCounting = blockLength >= AllowanceCommandDecoder.BLOCK_LENGTH && command.isCounting() != 0;
             recordCount(firmId, link, command, isSenderCounting);
         }
+        long inFlight = links.getSent(link) - command.receivedTotal();
         if (site != localSite && allowances.getUncountedShards(firmId) != 0) {
             // An answer would tell the peer that this site is counted.
             repeatCount(firmId);
         } else if (command.isRequest() != 0) {
-            long inFlight = links.getSent(link) - command.receivedTotal();
             if (site == localSite) {
                 serveShard(firmId, link, inFlight, command);
             } else {
                 servePeer(firmId, link, inFlight, command);
             }
+        } else if (site != localSite && !isSenderCounting && mayReturnAllowance(firmId)) {
+            allowances.setAwaitsAnswer(firmId, false);
+            if (Math.max(0, command.available()) + inFlight
+                            < allowances.getAvailable(firmId) / 2 - Protocol.MAX_SITE_COUNT
+                    && command.reductionTotal() >= allowances.getReductionTotal(firmId)) {
+                servePeer(firmId, link, inFlight, command);
+            }
         }
+    }
+
+    /**
+     * A site with a share settles for itself. A replacement settles no reduction that it has not heard of, because its
+     * next day would start with a share of the higher limit.
+     */
+    private void adoptSettledTotal(int firmId, long settledTotal) {
+        if (!hasNeutralRules()) {
+            allowances.raiseSettledTotal(firmId, localSite, settledTotal);
+        } else if (!allowances.hasShare(firmId)) {
+            allowances.raiseSettledTotal(
+                    firmId, localSite, Math.min(settledTotal, allowances.getReductionTotal(firmId)));
+        }
+    }
+
+    /** Gives the pool what this shard has fetched for an order that did not use it. */
+    private void returnExcess(int firmId) {
+        if (hasExcess(firmId) && mayReturnAllowance(firmId)) {
+            long keptValue = computeGrantTarget(allowances.getMaxValue(firmId) / Protocol.MAX_SITE_COUNT);
+            transferAllowance(openPoolLink(firmId), allowances.getBalance(firmId) - keptValue);
+        }
+    }
+
+    private boolean hasExcess(int firmId) {
+        return hasNeutralRules() && allowances.getBalance(firmId) > computeMaxIdleHolding(firmId);
+    }
+
+    /** Twice the most that a pool grants ahead of need. */
+    private long computeMaxIdleHolding(int firmId) {
+        return allowances.getMaxValue(firmId) / allowances.getShardCount();
+    }
+
+    private boolean mayReturnAllowance(int firmId) {
+        long demandEndNanos = demands.get(firmId, DEMAND_END_NANOS);
+        return hasNeutralRules() && (demandEndNanos == 0 || getNowNanos() >= demandEndNanos + RETURN_DELAY_NANOS);
+    }
+
+    private boolean hasPeers() {
+        return state.settings().siteCount() > 1;
+    }
+
+    private boolean hasNeutralRules() {
+        return state.controls().getRulesVersion() >= DailyLimit.NEUTRAL_RULES_VERSION;
     }
 
     /** Asks for the allowance that an order of {@code value} lacks. */
@@ -255,6 +311,9 @@ public final class AllowanceExchange {
             }
             sendAnswer(link);
         }
+        if (hasExcess(firmId)) {
+            allowances.setAwaitsAnswer(firmId, true);
+        }
     }
 
     /** Grants all that an order lacks or nothing, and with it a part of the rest for the next orders. */
@@ -302,6 +361,10 @@ public final class AllowanceExchange {
             return;
         }
         demands.set(firmId, DEMAND_END_NANOS, getNowNanos() + DEMAND_LIFETIME_NANOS);
+        if (hasNeutralRules()) {
+            // The peers' answers to a later refresh make this pool even out what the order leaves.
+            allowances.setAwaitsAnswer(firmId, hasPeers());
+        }
         collectAllowance(firmId, shortfall);
     }
 
@@ -411,8 +474,15 @@ public final class AllowanceExchange {
                 .reductionTotal(allowances.getReductionTotal(firmId))
                 .settledTotal(allowances.getSettledTotal(firmId, localSite))
                 .coveredTotal(allowances.getCoveredTotal(firmId))
-                .recipientSettledTotal(allowances.getSettledTotal(firmId, links.getSite(link)))
+                .recipientSettledTotal(computeRecipientSettledTotal(firmId, links.getSite(link)))
                 .isCounting((short) (allowances.isCounting(firmId) ? 1 : 0));
         listener.onAllowanceMessage(links.getSite(link), links.getShardId(link), buffer);
+    }
+
+    /** A predecessor without a share has no debt. */
+    private long computeRecipientSettledTotal(int firmId, int site) {
+        return hasNeutralRules() && allowances.getDays().hasPredecessorWithoutShare(site, allowances.getDay(firmId))
+                ? allowances.getReductionTotal(firmId)
+                : allowances.getSettledTotal(firmId, site);
     }
 }

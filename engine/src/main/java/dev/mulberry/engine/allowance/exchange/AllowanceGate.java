@@ -3,9 +3,11 @@ package dev.mulberry.engine.allowance.exchange;
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
 import dev.mulberry.engine.allowance.Allowances;
+import dev.mulberry.engine.allowance.DailyLimit;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.matching.Order;
+import dev.mulberry.engine.matching.SearchLimit;
 import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.state.RowLayout;
@@ -17,7 +19,9 @@ public final class AllowanceGate {
     public enum Decision {
         MATCH,
         WAIT,
-        EXPIRE
+        EXPIRE,
+        /** The best posting that the order may trade lies beyond a short search. */
+        SUSPEND
     }
 
     static final long MAX_RETRY_NANOS = 16 * ShardClock.NANOS_PER_MILLI;
@@ -33,6 +37,11 @@ public final class AllowanceGate {
     /** After a wait of this length has failed, orders of at least that value expire at once for as long. */
     private static final long REFUSAL_NANOS = 200 * ShardClock.NANOS_PER_MILLI;
 
+    /** What the commits and retries add to the two round trips in which allowance arrives. */
+    private static final long DELIVERY_MARGIN_NANOS = 100 * ShardClock.NANOS_PER_MILLI;
+
+    private static final long MAX_DELIVERY_NANOS = 250 * ShardClock.NANOS_PER_MILLI;
+
     private static final RowLayout LAYOUT = new RowLayout();
     private static final int REFUSED_VALUE = LAYOUT.addLong();
     private static final int REFUSAL_END_NANOS = LAYOUT.addLong();
@@ -41,6 +50,11 @@ public final class AllowanceGate {
     private static final int REFUSAL_MAX_VALUE = LAYOUT.addLong();
 
     private static final int REFUSAL_DAY = LAYOUT.addInt();
+
+    /** The day and the limit under which allowance last failed to arrive in time, or 0 if it has arrived since. */
+    private static final int OVERDUE_DAY = LAYOUT.addInt();
+
+    private static final int OVERDUE_MAX_VALUE = LAYOUT.addLong();
 
     private final ShardState state;
     private final Allowances allowances;
@@ -57,36 +71,126 @@ public final class AllowanceGate {
     }
 
     /** Precedes each attempt of an order. {@code row} is {@code NO_ROW} for a new one. */
-    public Decision checkOrder(Order order, int row) {
+    public Decision checkOrder(Order order, int row, SearchLimit search) {
         int firmId = order.getFirmId();
-        Decision decision = allowances.isLimited(firmId) ? checkLimit(order, row, firmId) : Decision.MATCH;
+        Decision decision = allowances.isLimited(firmId) ? checkLimit(order, row, search) : Decision.MATCH;
         if (decision == Decision.MATCH && row != NO_ROW && orders.getAllowanceWaitNanos(row) != WaitingOrders.NEVER) {
             // The wait's timer does not stand for a request for quota.
             orders.setAllowanceWaitNanos(row, WaitingOrders.NEVER);
             orders.setTimer(row, WaitingOrders.NEVER);
+            orders.setLacksAllowance(row, false);
         }
         return decision;
     }
 
-    private Decision checkLimit(Order order, int row, int firmId) {
+    /**
+     * Returns whether the waiting order keeps its priority. A firm whose allowance was overdue does not until some has
+     * arrived in time, so one that has reached its limit delays no other.
+     */
+    public boolean expectsAllowance(Order order, int row) {
+        if (!hasNeutralRules()) {
+            return false;
+        }
+        int firmId = order.getFirmId();
+        if (isOverdue(row)) {
+            recordOverdueAllowance(firmId);
+        }
+        boolean isExpected = refusals.getInt(firmId, OVERDUE_DAY) != allowances.getDay(firmId)
+                || refusals.get(firmId, OVERDUE_MAX_VALUE) != allowances.getMaxValue(firmId);
+        orders.setLacksAllowance(row, !isExpected);
+        return isExpected;
+    }
+
+    /** Returns how long the allowance of a firm that has room can take, while the sites are connected. */
+    public long computeMaxDeliveryNanos() {
+        return Math.min(MAX_DELIVERY_NANOS, 2 * state.getMaxRoundTripNanos() + DELIVERY_MARGIN_NANOS);
+    }
+
+    /** Returns the shard time until which the IOC or FOK order in {@code row} may wait for allowance. */
+    public long computeQueuedWaitEndNanos(Order order, int row) {
+        return orders.getExpiryNanos(row) + Math.max(0, MIN_WAIT_NANOS - order.getQuotaWaitNanos());
+    }
+
+    private Decision checkLimit(Order order, int row, SearchLimit search) {
+        int firmId = order.getFirmId();
         allowances.advanceDay(firmId);
         long bestRank = state.postings().findBestRank(order.getBook(), Postings.WEIGHT_OFFERED);
-        boolean canFill = bestRank != Postings.NO_RANK && bestRank <= order.getLimitRank();
-        // A sell fills above its limit price. Only the ranks of bids are negative.
-        long highestPrice = canFill ? Math.max(order.getPrice(), -bestRank) : order.getPrice();
-        long value = state.controls()
-                .getInstruments()
-                .computeValue(order.getInstrumentId(), highestPrice, order.getRemaining());
-        if (value > allowances.getMaxValue(firmId) - allowances.getUsed(firmId)) {
+        long value = computeValue(order, bestRank);
+        long maxValue = allowances.getMaxValue(firmId) - allowances.getUsed(firmId);
+        // The whole book's best price gives the highest value, and most orders have room for that.
+        if (value > Math.min(maxValue, allowances.getAvailable(firmId)) && hasNeutralRules()) {
+            bestRank = findBestPermittedRank(order, search);
+            if (search.needsLongSearch()) {
+                return Decision.SUSPEND;
+            }
+            if (row != NO_ROW && !canFill(order, bestRank)) {
+                return Decision.MATCH;
+            }
+            value = computeValue(order, bestRank);
+        }
+        if (value > maxValue) {
             return Decision.EXPIRE;
         }
-        if (canFill && value > allowances.getAvailable(firmId)) {
+        if (!canFill(order, bestRank)) {
+            return Decision.MATCH;
+        }
+        if (value > allowances.getAvailable(firmId)) {
             return awaitAllowance(order, row, value);
         }
-        if (canFill) {
-            exchange.refillIfLow(firmId, value);
+        if (row != NO_ROW && orders.getAllowanceWaitNanos(row) != WaitingOrders.NEVER && !isOverdue(row)) {
+            refusals.setInt(firmId, OVERDUE_DAY, 0);
         }
+        exchange.refillIfLow(firmId, value);
         return Decision.MATCH;
+    }
+
+    /**
+     * Skips only postings that no match of {@code order} would take. At the search limit it returns the rank that it
+     * has reached, which no fill can beat.
+     */
+    private long findBestPermittedRank(Order order, SearchLimit search) {
+        Postings postings = state.postings();
+        long remaining = order.getRemaining();
+        int posting = postings.getTrees().findFirstWeighted(order.getBook(), Postings.WEIGHT_OFFERED);
+        for (int visitedCount = 0;
+                posting != NO_ROW
+                        && postings.getRank(posting) <= order.getLimitRank()
+                        && (state.isBlocked(order.getFirmId(), posting)
+                                || state.withdrawals().coversPosting(posting)
+                                || Math.min(
+                                                postings.getMinQuantity(posting),
+                                                state.escrow().getRemaining(posting))
+                                        > remaining)
+                        && search.tryVisitRow(visitedCount);
+                visitedCount++) {
+            posting = postings.getTrees().findNextEligible(posting, Postings.WEIGHT_OFFERED, remaining);
+        }
+        return posting == NO_ROW ? Postings.NO_RANK : postings.getRank(posting);
+    }
+
+    private static boolean canFill(Order order, long bestRank) {
+        return bestRank != Postings.NO_RANK && bestRank <= order.getLimitRank();
+    }
+
+    /** A sell fills above its limit price. Only the ranks of bids are negative. */
+    private long computeValue(Order order, long bestRank) {
+        long highestPrice = canFill(order, bestRank) ? Math.max(order.getPrice(), -bestRank) : order.getPrice();
+        return state.controls()
+                .getInstruments()
+                .computeValue(order.getInstrumentId(), highestPrice, order.getRemaining());
+    }
+
+    private boolean isOverdue(int row) {
+        return state.clock().getShardTimeNanos() - orders.getAllowanceWaitNanos(row) >= computeMaxDeliveryNanos();
+    }
+
+    private void recordOverdueAllowance(int firmId) {
+        refusals.setInt(firmId, OVERDUE_DAY, allowances.getDay(firmId));
+        refusals.set(firmId, OVERDUE_MAX_VALUE, allowances.getMaxValue(firmId));
+    }
+
+    private boolean hasNeutralRules() {
+        return state.controls().getRulesVersion() >= DailyLimit.NEUTRAL_RULES_VERSION;
     }
 
     /** Starts or continues the wait of the order in {@code row}, and returns the shard time of its next attempt. */
@@ -108,6 +212,9 @@ public final class AllowanceGate {
             return Decision.EXPIRE;
         }
         if (!beginsWait && nowNanos >= computeWaitEndNanos(order, row, startNanos)) {
+            if (hasNeutralRules()) {
+                recordOverdueAllowance(firmId);
+            }
             if (nowNanos - startNanos >= REFUSAL_NANOS) {
                 refusals.set(firmId, REFUSED_VALUE, value);
                 refusals.set(firmId, REFUSAL_END_NANOS, nowNanos + REFUSAL_NANOS);
@@ -124,7 +231,7 @@ public final class AllowanceGate {
         if (order.isDay()) {
             return startNanos + Math.max(order.getQuotaWaitNanos(), MIN_DAY_WAIT_NANOS);
         }
-        return orders.getExpiryNanos(row) + Math.max(0, MIN_WAIT_NANOS - order.getQuotaWaitNanos());
+        return computeQueuedWaitEndNanos(order, row);
     }
 
     /** Keeps the orders of a firm that has reached its limit out of the queues, where they would compete for quota. */
