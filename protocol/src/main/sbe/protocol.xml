@@ -832,7 +832,7 @@
   -->
   <sbe:message name="OperatorRequest" id="50">
     <field name="queryId" id="1" type="int64"/>
-    <field name="commandId" id="5" type="int64" description="Random, and kept in a resend; a change applies once per id"/>
+    <field name="commandId" id="5" type="int64" description="Random, and kept in a resend; a change applies once per account, id and arguments"/>
     <field name="last" id="2" type="BooleanType" description="Whether this is the last chunk. One holds up to 61,440 bytes of body, and all up to 1,040,000"/>
     <data name="commandName" id="3" type="varText"/>
     <data name="body" id="4" type="varBytes" description="Concatenated: UTF-8 lines of tab-separated arguments"/>

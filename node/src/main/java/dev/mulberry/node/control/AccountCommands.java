@@ -36,12 +36,12 @@ final class AccountCommands {
         control.registerEdit("accounts.define", Scope.WRITER, (rows, changes) -> loadAccounts(rows, changes, node));
         control.registerEdit("accounts.define-limits", Scope.WRITER, AccountCommands::limitAccount);
         control.registerEdit("accounts.rotate", Scope.WRITER, (rows, changes) -> {
-            Account account = findEditableAccount(rows.getFirst(), changes);
+            Account account = findEditableAccount(Arguments.requireOneRow(rows), changes);
             changes.defineAccounts(List.of(account.withSecretHash(hashNewSecret(rows.getFirst(), 1))));
             return "rotated the secret of " + account.name();
         });
         control.registerEdit("accounts.disable", Scope.SITE_LEADER, (rows, changes) -> {
-            Account account = findEditableAccount(rows.getFirst(), changes);
+            Account account = findEditableAccount(Arguments.requireOneRow(rows), changes);
             Optional<String> id = changes.disableAccount(
                     account.id(),
                     rows.getFirst().getText(1),
@@ -49,7 +49,7 @@ final class AccountCommands {
             return "disabled " + account.name() + WithdrawalIds.describeId(id);
         });
         control.registerEdit("accounts.enable", Scope.SITE_LEADER, (rows, changes) -> {
-            Account account = findEditableAccount(rows.getFirst(), changes);
+            Account account = findEditableAccount(Arguments.requireOneRow(rows), changes);
             changes.removeRestriction(new Restriction(RestrictionKind.ACCOUNT_DISABLE, account.id()));
             return "enabled " + account.name();
         });
@@ -110,8 +110,9 @@ final class AccountCommands {
     }
 
     private static String limitAccount(List<Arguments> rows, ChangeSet changes) {
-        Account account = applyLimits(findEditableAccount(rows.getFirst(), changes), rows.getFirst(), 1);
-        account = applySuspensionTimeout(account, rows.getFirst(), 3);
+        Arguments row = Arguments.requireOneRow(rows);
+        Account account = applyLimits(findEditableAccount(row, changes), row, 1);
+        account = applySuspensionTimeout(account, row, 3);
         changes.defineAccounts(List.of(account));
         return account.name() + " has max_quantity " + account.maxQuantity() + ", max_requests_per_second "
                 + account.maxRequestsPerSecond() + " and suspend_after_ms " + account.suspendAfterMillis()

@@ -8,6 +8,15 @@ import java.util.function.Function;
  * One row of an operator command's arguments. A missing argument is empty; a bad one throws {@link CommandException}.
  */
 public record Arguments(List<String> values) {
+    /** Returns the row of a command that changes one thing. It refuses more, of which it would apply only the first. */
+    public static Arguments requireOneRow(List<Arguments> rows) {
+        if (rows.size() != 1) {
+            throw new CommandException(
+                    "this command takes one row of arguments, not " + rows.size() + "; nothing changed");
+        }
+        return rows.getFirst();
+    }
+
     public String getText(int index) {
         return index < values.size() ? values.get(index) : "";
     }

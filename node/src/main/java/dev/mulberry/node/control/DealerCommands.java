@@ -54,7 +54,7 @@ public final class DealerCommands {
                                 invocation,
                                 changes -> edit.applyEdit(
                                         findDealer(changes.getData(), invocation.operatorId()),
-                                        rows.getFirst(),
+                                        Arguments.requireOneRow(rows),
                                         changes))
                         .thenApply(result -> CommandBody.encodeRows(
                                 Stream.concat(Stream.of(result.summary()), result.pendingSites().stream())

@@ -108,7 +108,7 @@ final class InstrumentCommands {
     }
 
     private String delistInstrument(List<Arguments> rows, ChangeSet changes) {
-        Instrument instrument = requireInstrument(rows.getFirst().getText(0), changes.getData());
+        Instrument instrument = requireInstrument(Arguments.requireOneRow(rows).getText(0), changes.getData());
         if (!changes.getData().isDelisted(instrument.id())) {
             changes.addRestriction(new Restriction(RestrictionKind.INSTRUMENT_DELISTING, instrument.id()));
         }

@@ -75,7 +75,7 @@ public final class OperatorRelay implements LoopService {
      */
     @SuppressWarnings("FutureReturnValueIgnored") // The callback receives the failure.
     public void submitCommand(long commandId, int operatorId, String command, byte[] body, Callback callback) {
-        callCommand(node::getNodeId, new Invocation(commandId, operatorId, command, body), SUBMIT_TIMEOUT)
+        callCommand(node::getNodeId, Invocation.createForClient(commandId, operatorId, command, body), SUBMIT_TIMEOUT)
                 .whenComplete((json, failure) -> {
                     if (failure instanceof CommandException refusal) {
                         callback.onFailure(refusal.getReason(), refusal.getDetail());

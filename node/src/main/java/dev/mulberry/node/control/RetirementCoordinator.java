@@ -127,7 +127,7 @@ final class RetirementCoordinator implements PeriodicService {
     }
 
     private CompletableFuture<ChangeResult> retireSite(Invocation invocation, List<Arguments> rows) {
-        int target = VenueCommands.parseOtherSite(rows.getFirst(), node);
+        int target = VenueCommands.parseOtherSite(Arguments.requireOneRow(rows), node);
         boolean acceptsHistoryLoss = parseHistoryLossOption(rows.getFirst());
         if (attempt != null && !attempt.result().isDone()) {
             if (attempt.proposal().target() != target) {
@@ -162,7 +162,7 @@ final class RetirementCoordinator implements PeriodicService {
     }
 
     private CompletableFuture<ChangeResult> joinSite(Invocation invocation, List<Arguments> rows) {
-        int target = VenueCommands.parseOtherSite(rows.getFirst(), node);
+        int target = VenueCommands.parseOtherSite(Arguments.requireOneRow(rows), node);
         return awaitClosedLogs(target, loop.getTimeSource().getMonotonicNanos() + LOG_CLOSURE_TIMEOUT.toNanos())
                 .thenCompose(survey -> control.commitCommand(
                         Scope.SITE_LEADER, invocation, changes -> VenueCommands.joinSite(target, survey, changes)));

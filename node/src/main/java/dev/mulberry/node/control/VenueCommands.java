@@ -28,12 +28,15 @@ final class VenueCommands {
         control.registerEdit(
                 "halt",
                 Scope.SITE_LEADER,
-                (rows, changes) -> haltTrading(rows.getFirst().getText(0), changes));
+                (rows, changes) -> haltTrading(Arguments.requireOneRow(rows).getText(0), changes));
         control.registerEdit(
                 "resume",
                 Scope.SITE_LEADER,
-                (rows, changes) -> resumeTrading(rows.getFirst().getText(0), changes));
-        control.registerEdit("close", Scope.SITE_LEADER, (rows, changes) -> closeVenue(rows.getFirst(), changes, node));
+                (rows, changes) -> resumeTrading(Arguments.requireOneRow(rows).getText(0), changes));
+        control.registerEdit(
+                "close",
+                Scope.SITE_LEADER,
+                (rows, changes) -> closeVenue(Arguments.requireOneRow(rows), changes, node));
         control.registerEdit("policy.set", Scope.WRITER, VenueCommands::setPolicy);
     }
 

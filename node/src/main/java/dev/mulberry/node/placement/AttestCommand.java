@@ -45,7 +45,7 @@ public final class AttestCommand implements OperatorCommand {
 
     @Override
     public CompletableFuture<ChangeResult> execute(List<Arguments> rows) {
-        Arguments arguments = rows.getFirst();
+        Arguments arguments = Arguments.requireOneRow(rows);
         int nodeId = arguments.getNodeId(0);
         if (nodeId != node.getNodeId()) {
             return control.callNode(nodeId, FORWARD_TIMEOUT, NAME, arguments.getText(0), arguments.getText(1))

@@ -158,7 +158,7 @@ final class NodeCommands {
     }
 
     private int parseNode(List<Arguments> rows) {
-        int nodeId = rows.getFirst().getNodeId(0);
+        int nodeId = Arguments.requireOneRow(rows).getNodeId(0);
         if (!node.getTopology().getNodeIds(node.getSite()).contains(nodeId)) {
             throw new CommandException("the cluster file on " + NodeId.formatName(node.getNodeId()) + " does not list "
                     + NodeId.formatName(nodeId) + " in site " + NodeId.formatSiteName(node.getSite()));

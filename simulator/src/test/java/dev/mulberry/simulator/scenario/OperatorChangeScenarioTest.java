@@ -2,6 +2,7 @@ package dev.mulberry.simulator.scenario;
 
 import static dev.mulberry.simulator.workload.SimulatedClient.DEFAULT_PRICE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Post;
@@ -40,6 +41,15 @@ class OperatorChangeScenarioTest extends OperatorScenario {
     @BeforeEach
     void startDefaultCluster() {
         startCluster();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"halt, BOND0, BOND1", "accounts.disable, dealer-1, dealer-2", "instruments.delist, BOND0, BOND1"})
+    void commandForOneSubjectRefusesASecondRow(String command, String firstSubject, String secondSubject) {
+        assertThatThrownBy(() -> simulation.awaitResult(simulation
+                        .getOperator("a")
+                        .sendCommand(command, List.of(List.of(firstSubject), List.of(secondSubject)))))
+                .hasMessageContaining("takes one row of arguments, not 2");
     }
 
     @Test
