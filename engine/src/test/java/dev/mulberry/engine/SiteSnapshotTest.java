@@ -16,6 +16,7 @@ class SiteSnapshotTest {
     private static final Set<String> LOCAL_COMPONENTS = Set.of(
             "accountPacer",
             "allowanceExchange",
+            "allowanceQueues",
             "allowanceGate",
             "allowanceLinks",
             "allowances",
