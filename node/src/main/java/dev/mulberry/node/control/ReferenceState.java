@@ -135,8 +135,12 @@ final class ReferenceState {
                 : OperatorWithdrawals.FIRST_RULES_VERSION;
     }
 
+    /**
+     * A new installation may have imported a site's retire order and not yet the join that follows it, from that site's
+     * replacement. Until it is complete, it therefore goes by the installation alone.
+     */
     boolean isActive(int site, long installationId) {
-        return !data.getSiteState(site).retired() && !retiredInstallationIds.contains(installationId);
+        return !(installationComplete && data.getSiteState(site).retired()) && !retiredInstallationIds.contains(installationId);
     }
 
     int countSiteTransitions() {

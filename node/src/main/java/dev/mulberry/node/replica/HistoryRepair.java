@@ -1,5 +1,7 @@
 package dev.mulberry.node.replica;
 
+import dev.mulberry.storage.history.HistoryQuery;
+
 import dev.mulberry.node.replica.TransferMessage.ArchiveMissing;
 import dev.mulberry.node.replica.TransferMessage.HistoryData;
 import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
@@ -121,6 +123,7 @@ final class HistoryRepair {
         if (history.isOpen(origin)) {
             archiveRequester.recordRefusal(senderId, origin, unavailable.fromIndex());
             gapSchedule.splitAtPeerGapEnd(origin, getLog(origin), unavailable.gapEnd());
+            expireLostGap(origin, unavailable.fromIndex());
         }
     }
 
@@ -187,6 +190,44 @@ final class HistoryRepair {
         } else {
             fetcher.onRefusal(sourceId, origin);
         }
+    }
+
+    /**
+     * Skips a log's first gap, if it starts at {@code fromIndex}, no site has it and the retention period covers it. It
+     * would otherwise keep all later events from the archive.
+     */
+    private void expireLostGap(int origin, long fromIndex) {
+        OriginLog log = getLog(origin);
+        if (!history.hasRetention() || log.getGaps().isEmpty()) {
+            return;
+        }
+        HistoryGap gap = log.getGaps().getFirst();
+        HistoryRange range = HistoryRange.ofGap(origin, gap);
+        if (range.fromIndex() != fromIndex
+                || log.isStartUnknown()
+                || survey.mayBeHeldByMember(range)
+                || !archiveRequester.isRefusedByEverySite(range)) {
+            return;
+        }
+        long nextIndex = range.toIndex() + 1;
+        for (HistoryGap other : log.getGaps()) {
+            nextIndex = other.contains(nextIndex) ? other.last().index() + 1 : nextIndex;
+        }
+        log.read(HistoryQuery.ofRange(nextIndex, nextIndex, 1), page -> {
+            if (page.getEventCount() == 0 || !replica.isExpired(origin, range.toIndex(), page.getEvent(0).getTimestamp())) {
+                return;
+            }
+            if (!log.isVerifiedThrough(range.toIndex())) {
+                log.verifyThrough(range.toIndex(), () -> {});
+            } else if (history.isOpen(origin) && getLog(origin).getGaps().indexOf(gap) == 0) {
+                LOGGER.warn(
+                        "Events {} to {} of {} have expired, and no node or site supplied them. The archive will lack them",
+                        range.fromIndex(),
+                        range.toIndex(),
+                        ShardHistory.formatDirectory(replica.getGroup(), origin));
+                getLog(origin).skipTo(gap.last());
+            }
+        });
     }
 
     /** A follower hears of an expiry only from a member, which has either archived the events or asked every site. */

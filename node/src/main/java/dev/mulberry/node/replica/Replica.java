@@ -230,6 +230,11 @@ public final class Replica implements ApplyScheduler.Backlog {
         return stateMachine.isUnknownPrefixExpired(origin, getHistory().getLog(origin));
     }
 
+    boolean isExpired(int origin, long lastIndex, long nextTimestamp) {
+        acquireStateMachine();
+        return stateMachine.isExpired(origin, lastIndex, nextTimestamp);
+    }
+
     Optional<StorageFault> describeHistoryGap() {
         return transfers.describeHistoryGap();
     }

@@ -86,6 +86,11 @@ public interface ReplicatedStateMachine {
         return false;
     }
 
+    /** Returns whether retention would now archive the events through {@code lastIndex}, which precede {@code nextTimestamp}. */
+    default boolean isExpired(int origin, long lastIndex, long nextTimestamp) {
+        return false;
+    }
+
     /**
      * Returns whether, as leader, it still waits for other sites to confirm that its site was not rolled back, or is a
      * replacement that lacks the history.

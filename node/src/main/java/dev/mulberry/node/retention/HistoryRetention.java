@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
  * it has been stable for the retention period, and every site has acknowledged it.
  *
  * <p>Age is measured from the frontier, not from a clock, so a clock that jumps ahead archives nothing. A retired site
- * stops acknowledging, which keeps the later events for its replacement.
+ * counts only once its replacement is admitted, which is served from the archive.
  */
 public final class HistoryRetention {
     private final long[] maxIndexes;
@@ -41,9 +41,20 @@ public final class HistoryRetention {
         return origin < maxIndexes.length && log.isUnknownPrefixWithin(maxIndexes[origin], maxTimestamp);
     }
 
+    /** Returns whether the events through {@code lastIndex}, which precede {@code nextTimestamp}, qualify. */
+    public boolean coversEvents(int origin, long lastIndex, long nextTimestamp) {
+        return origin < maxIndexes.length && lastIndex <= maxIndexes[origin] && nextTimestamp <= maxTimestamp;
+    }
+
+    private static boolean awaitsReplacement(ShardEngine engine, int site) {
+        int incarnation = engine.getIncarnation(site);
+        return engine.getCutoffIndex(site, incarnation) != ShardEngine.NO_CUTOFF
+                && !engine.getShipping().isAdmitted(site, incarnation + 1);
+    }
+
     private static long getAcknowledgedIndex(ShardEngine engine, int origin) {
         return IntStream.range(0, engine.getSettings().siteCount())
-                .filter(site -> site != origin && site != engine.getSettings().site())
+                .filter(site -> site != origin && site != engine.getSettings().site() && !awaitsReplacement(engine, site))
                 .mapToLong(site -> engine.getImportedIndex(site, origin))
                 .reduce(engine.getLastIndex(origin), Math::min);
     }

@@ -1,5 +1,7 @@
 package dev.mulberry.node.shipping;
 
+import dev.mulberry.engine.site.Sites;
+
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shard.Shard;
@@ -25,6 +27,33 @@ final class InitialImportCheck {
         this.links = links;
     }
 
+    /**
+     * Returns the index of {@code origin} through which {@code shard} may report events as committed. A report confirms
+     * them, so it excludes those that are here only as adopted state and that no second site is known to have.
+     */
+    static long findConfirmableIndex(Shard shard, int origin) {
+        ShardEngine engine = shard.getEngine();
+        int localSite = shard.getNodeContext().getSite();
+        // Only the snapshot of a sole survivor can have such events.
+        if (!shard.isInInitialImport()
+                || origin == localSite
+                || isRetired(engine, origin)
+                || !isRetired(engine, Sites.getThirdSite(localSite, origin))) {
+            return engine.getLastIndex(origin);
+        }
+        int incarnation = engine.getIncarnation(origin);
+        long confirmedIndex = Math.max(
+                incarnation == 0 ? 0 : engine.getCutoffIndex(origin, incarnation - 1),
+                Math.max(
+                        engine.getImportedIndex(Sites.getFirstPeer(origin), origin),
+                        engine.getImportedIndex(Sites.getSecondPeer(origin), origin)));
+        return shard.getHistory().getLog(origin).getGaps().stream()
+                .filter(gap -> gap.last().index() > confirmedIndex)
+                .mapToLong(gap -> Math.max(confirmedIndex, gap.previous().index()))
+                .findFirst()
+                .orElse(engine.getLastIndex(origin));
+    }
+
     boolean isComplete() {
         if (!shard.isInInitialImport()) {
             return true;
@@ -39,6 +68,10 @@ final class InitialImportCheck {
                 && connectedLinks.stream().allMatch(this::hasCaughtUpWith);
     }
 
+    private static boolean isRetired(ShardEngine engine, int site) {
+        return engine.getShipping().isRetired(site, engine.getIncarnation(site));
+    }
+
     private boolean hasCaughtUpWith(SiteLink link) {
         if (requiredIndexes[link.getSite()] == null) {
             requiredIndexes[link.getSite()] = IntStream.range(0, NodeId.MAX_SITE_COUNT)
@@ -48,8 +81,9 @@ final class InitialImportCheck {
         ShardEngine engine = shard.getEngine();
         return links.toList().stream()
                 .mapToInt(SiteLink::getSite)
-                .filter(origin -> !engine.getShipping().isRetired(origin, engine.getIncarnation(origin)))
-                .allMatch(origin -> engine.getLastIndex(origin) >= requiredIndexes[link.getSite()][origin]
+                .filter(origin -> !isRetired(engine, origin))
+                .allMatch(origin -> findConfirmableIndex(shard, origin) == engine.getLastIndex(origin)
+                        && engine.getLastIndex(origin) >= requiredIndexes[link.getSite()][origin]
                         && !LogProgress.isBacklog(
                                 engine.getLastTimestamp(origin),
                                 link.getView(origin).log().committedTimestamp()));

@@ -175,7 +175,7 @@ final class OriginSubscription {
     LogProgress createProgress(int receiverSite) {
         ShardEngine engine = shard.getEngine();
         return new LogProgress(
-                engine.getLastIndex(origin),
+                InitialImportCheck.findConfirmableIndex(shard, origin),
                 engine.getLastTimestamp(origin),
                 Math.max(queue.getReceivedIndex(), engine.getLastIndex(origin)),
                 streamId,

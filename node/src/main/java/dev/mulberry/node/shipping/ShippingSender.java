@@ -82,7 +82,7 @@ final class ShippingSender {
         }
         RestrictionVersion restrictions = data.getRestrictionVersion();
         int receiverSite = Address.getSite(destination);
-        long importedIndex = shard.getEngine().getLastIndex(receiverSite);
+        long importedIndex = InitialImportCheck.findConfirmableIndex(shard, receiverSite);
         batchEncoder
                 .importedPosition(LogPosition.pack(
                         shard.getEngine().getIncarnationAt(receiverSite, importedIndex), importedIndex))

@@ -23,7 +23,9 @@ import org.slf4j.LoggerFactory;
  * Starts the shard of a replacement site from a survivor's snapshot. See journal/decisions/snapshot-first-recovery.md.
  *
  * <p>The replacement cannot relay or keep events that it has only as state. So it adopts a snapshot only once both
- * survivors have committed all of them. While one of them is out of contact, the ordinary import goes on instead.
+ * survivors have committed all of them. While one of them is out of contact with this site or with the other, the
+ * ordinary import goes on instead. If that stalls, as it does at a gap in the source's history, the snapshot of the only
+ * site that is not retired suffices.
  */
 final class SnapshotJoin {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotJoin.class);
@@ -37,6 +39,8 @@ final class SnapshotJoin {
 
     /** A survivor's election must not cost a download. */
     private static final long CONTACT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final long IMPORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final Shard shard;
     private final NodeContext node;
@@ -55,9 +59,16 @@ final class SnapshotJoin {
     private boolean isFinished;
     private long lastContactNanos = Long.MIN_VALUE;
 
+    /** The sites that must have committed the events of a snapshot. */
+    private List<SiteLink> holders;
+
+    private long importedEventCount = -1;
+    private long importProgressNanos;
+
     SnapshotJoin(Shard shard, SiteLinkPair links, SiteMembership membership) {
         this.shard = shard;
         this.links = links;
+        holders = links.toList();
         this.membership = membership;
         node = shard.getNodeContext();
         transfers = shard.getCrossSiteTransfers();
@@ -70,13 +81,30 @@ final class SnapshotJoin {
 
     /** Called once per heartbeat interval, with the links to the sites that are connected and not retired. */
     void checkProgress(List<SiteLink> survivors, long nowNanos) {
-        lastContactNanos = survivors.size() == 2 ? nowNanos : lastContactNanos;
-        isHoldingImports = !isFinished && lastContactNanos > nowNanos - CONTACT_TIMEOUT_NANOS && needsSnapshot();
+        if (isFinished || !Shard.mayAdoptSnapshot(node, shard.getEngine())) {
+            isHoldingImports = false;
+            endAttempt();
+            return;
+        }
+        long eventCount = IntStream.range(0, NodeId.MAX_SITE_COUNT).mapToLong(shard.getEngine()::getLastIndex).sum();
+        if (eventCount != importedEventCount || survivors.isEmpty()) {
+            importedEventCount = eventCount;
+            importProgressNanos = nowNanos;
+        }
+        boolean isImportStalled = nowNanos - importProgressNanos >= IMPORT_TIMEOUT_NANOS;
+        boolean hasDonor = survivors.size() == 2
+                ? survivors.stream().allMatch(link -> getViewOfThirdSite(link).connected())
+                : isImportStalled && getViewOfThirdSite(survivors.getFirst()).retired();
+        if (hasDonor) {
+            holders = survivors;
+            lastContactNanos = nowNanos;
+        }
+        isHoldingImports = lastContactNanos > nowNanos - CONTACT_TIMEOUT_NANOS && needsSnapshot(isImportStalled);
         if (!isHoldingImports || (donor != null && downloaded == null && donor.getLeaderNodeId() != donorNodeId)) {
             endAttempt();
         }
-        if (isHoldingImports && donor == null && survivors.size() == 2) {
-            startAttempt(survivors.get(shard.getShardId() % 2));
+        if (isHoldingImports && donor == null && hasDonor) {
+            startAttempt(survivors.get(shard.getShardId() % survivors.size()));
         }
     }
 
@@ -103,14 +131,13 @@ final class SnapshotJoin {
         endAttempt();
     }
 
-    private boolean needsSnapshot() {
+    private boolean needsSnapshot(boolean isImportStalled) {
         ShardEngine engine = shard.getEngine();
         long missingCount = IntStream.range(0, NodeId.MAX_SITE_COUNT)
                 .mapToLong(origin -> findCommonIndex(origin) - engine.getLastIndex(origin))
                 .sum();
-        return Shard.mayAdoptSnapshot(node, engine)
-                && engine.getRulesVersion() >= FIRST_RULES_VERSION
-                && missingCount >= node.getSettings().scaleSize(MIN_MISSING_EVENT_COUNT, 64);
+        return engine.getRulesVersion() >= FIRST_RULES_VERSION
+                && missingCount >= (isImportStalled ? 1 : node.getSettings().scaleSize(MIN_MISSING_EVENT_COUNT, 64));
     }
 
     private void startAttempt(SiteLink link) {
@@ -147,7 +174,7 @@ final class SnapshotJoin {
     }
 
     /**
-     * A snapshot passes the checks of an import, of restrictions and of timestamps, and both survivors have its events.
+     * A snapshot passes the checks of an import, of restrictions and of timestamps, and the holders have its events.
      */
     private boolean mayAdopt(DonorState<SiteSnapshot> state) {
         ReferenceData data = node.getReferenceData();
@@ -162,11 +189,13 @@ final class SnapshotJoin {
                                 >= state.state().lastIndexes().get(origin));
     }
 
-    /** Returns the last index of {@code origin} that both survivors have committed. */
+    /** Returns the last index of {@code origin} that all holders have committed. */
     private long findCommonIndex(int origin) {
-        return Math.min(
-                links.first().getView(origin).log().committedIndex(),
-                links.second().getView(origin).log().committedIndex());
+        return holders.stream().mapToLong(link -> link.getView(origin).log().committedIndex()).min().orElseThrow();
+    }
+
+    private SiteProgress getViewOfThirdSite(SiteLink link) {
+        return link.getView(links.getThirdSiteLink(link.getSite()).getSite());
     }
 
     private void endAttempt() {

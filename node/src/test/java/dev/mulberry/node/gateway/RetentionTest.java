@@ -38,10 +38,10 @@ class RetentionTest extends VenueFixture {
     }
 
     @Test
-    void keepsEventsForTheReplacementOfARetiredSite() {
+    void retiredSiteHoldsNothingBack() {
         venue.retireSite(SITE_C);
         buyUnits(trader, 1, 20_000);
-        assertThat(archiveEvents(SHORT_PERIOD)).isZero();
+        assertThat(archiveEvents(SHORT_PERIOD)).isPositive();
     }
 
     /** Returns how many of site a's events are in the archive afterwards. */

@@ -135,6 +135,9 @@ public final class CommittedLogs {
             CommittedEvent last =
                     eventsByPrefix.get(new Prefix(shard, origin, position.index(), position.runningHash()));
             int holders = last == null ? 0 : importingSitesById.getOrDefault(last.id(), 0) | (1 << origin);
+            for (int peer = 0; peer < positions.size(); peer++) {
+                holders |= isLost(peer, incarnations[peer]) ? 1 << peer : 0;
+            }
             require(
                     position.index() == 0 || (Sites.getPeerSet(site) & ~holders) == 0,
                     "site %d adopted a snapshot with %s of origin %d, which a survivor has not committed",

@@ -1,5 +1,9 @@
 package dev.mulberry.simulator.scenario;
 
+import dev.mulberry.node.replica.StorageFault;
+
+import dev.mulberry.engine.ShardEngine;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -78,6 +82,68 @@ class HistoryCopyScenarioTest extends Scenario {
         assertThatThrownBy(() -> simulation.awaitResult(
                         simulation.getOperator("b").sendCommand("site.retire", List.of(List.of("a")))))
                 .hasMessageContaining("neither has the whole history");
+    }
+
+    @Test
+    void replacementAdoptsTheSnapshotOfItsOnlySurvivorOnceTheLossIsAccepted() {
+        startWithHistory(ClusterSettings.DEFAULT.withNodeSettings(NO_RETENTION), 60);
+        dropMessages(Links.around("a").and(Message::isHistoryPage));
+        replaceSite("b");
+        MemoryFileSystem lostDisk = getNode("a1").getDisk();
+        SimulatedClient lateTrader = connectTrader("b");
+        assertThat(buy(lateTrader, 5)).isEqualTo(5);
+        retireSite("c");
+        runForMillis(1000);
+        dropMessages(Links.around("a"));
+        simulation.declareSiteLost("a");
+        assertThat(buyLocally(lateTrader, 1)).isNotNegative();
+        long lastIndex = getEngine("b").getLastIndex(1);
+        runCommand("b", "site.join", "c");
+        simulation.replaceSite("c");
+        Fault missingHistory = dropMessages(Message::isHistoryPage);
+
+        runCommand("b", "site.retire", "a", "accept-history-loss");
+        runForMillis(10_000);
+
+        assertThat(getEngine("c").getLastIndex(1)).isGreaterThanOrEqualTo(lastIndex);
+        assertThat(awaitLeader("b").getShard(0).getConfirmedIndex()).isLessThan(lastIndex);
+        missingHistory.heal();
+        simulation.awaitReadiness();
+        simulation.runUntil("b's events are confirmed", () -> awaitLeader("b").getShard(0).getConfirmedIndex() >= lastIndex);
+        assertThat(getEngine("c").getCutoffIndex(0, 0)).isNotEqualTo(ShardEngine.NO_CUTOFF);
+        simulation.runUntil(
+                "the loss is named",
+                () -> awaitLeader("c").getNode().getReplicaStatuses().getStorageFaults().stream()
+                        .anyMatch(fault -> fault.kind() == StorageFault.Kind.HISTORY_MISSING));
+
+        // The final checks need the whole history, so the operator supplies the files of the retired site.
+        SimulatedNode node = getNode("b1");
+        node.kill();
+        for (String path : lostDisk.listPaths("history/0-")) {
+            if (path.endsWith(".events")) {
+                node.getDisk().setContents(path, lostDisk.getContents(path));
+            }
+        }
+    }
+
+    @Test
+    void lostEventsExpireAndHoldNoLaterOnesBack() {
+        Simulation stoppedSimulation = new Simulation(ClusterSettings.SHORT_RETENTION.withNodeCounts(3), 1, null);
+        stoppedSimulation.getLiveNodes().forEach(node -> node.setSettings(NO_RETENTION));
+        startTrading(stoppedSimulation);
+        fillOrders(trader, 60);
+        for (SimulatedNode node : simulation.getNodes("a")) {
+            node.getDisk().removeFile(node.getDisk().listPaths("history/0-0/0").getFirst());
+            node.setSettings(RETENTION);
+        }
+        cyclePower("a");
+
+        for (int round = 0; round < 200; round++) {
+            fillOrders(trader, 1);
+            runForMillis(30);
+        }
+
+        assertThat(simulation.getNodes("a")).allMatch(node -> getLog(node).getStartPosition().index() > 600);
     }
 
     @Test

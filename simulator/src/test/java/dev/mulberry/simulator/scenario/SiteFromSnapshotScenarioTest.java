@@ -1,5 +1,7 @@
 package dev.mulberry.simulator.scenario;
 
+import dev.mulberry.client.session.MovePolicy;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.model.HistoryQuery;
@@ -151,6 +153,39 @@ class SiteFromSnapshotScenarioTest extends Scenario {
                 () -> getNode("c1").getShard(0).getEngine().getIncarnation(2) == 1);
 
         assertThat(countInheritedEvents()).isZero();
+    }
+
+    @Test
+    void replacementStartsAndRelaysWhileTheSurvivorsLinkIsCut() {
+        retireSiteAfterTrading(60);
+        runCommand("a", "site.join", "c");
+        runForMillis(1000);
+        dropMessages(Links.between("a", "b"));
+        assertThat(buyLocally(connectTrader("a"), 1)).isEqualTo(1);
+        long lastIndex = getEngine("a").getLastIndex(0);
+
+        simulation.replaceSite("c");
+
+        simulation.awaitReadiness();
+        simulation.runUntil("site b has the fill", () -> getNode("b1").getShard(0).getEngine().getLastIndex(0) >= lastIndex);
+    }
+
+    @Test
+    void resumedSessionWaitsOnlyForTheEventsAfterItsToken() {
+        retireSiteAfterTrading(400);
+        SimulatedClient trader = connectTrader("a");
+        assertThat(buy(trader, 1)).isEqualTo(1);
+        Fault missingHistory = dropMessages(Message::isHistoryPage);
+        SimulatedClient otherTrader = connectTrader("a");
+        trader.moveToSite("c", MovePolicy.REQUIRE_SEEN_HISTORY);
+        fillOrders(otherTrader, 10);
+        joinSite();
+
+        simulation.getNetwork().limitBandwidth(Message::isHistoryPage, 20_000);
+        missingHistory.heal();
+
+        assertThat(buy(trader, 1)).isEqualTo(1);
+        assertThat(awaitLeader("c").getShard(0).getHistory().getLog(0).isInGap(2000)).isTrue();
     }
 
     private void retireSiteAfterTrading(int burstCount) {
