@@ -10,6 +10,7 @@ import dev.mulberry.client.model.Post;
 import dev.mulberry.client.session.Queries;
 import dev.mulberry.engine.command.PolicyKind;
 import dev.mulberry.engine.settings.EngineSettings;
+import dev.mulberry.node.replica.StorageFault;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
@@ -97,17 +98,23 @@ final class FinalVerification {
     }
 
     /**
-     * Does what {@code status} tells the operator to do when a rebuilt node lacks the archive that a replacement needs.
+     * Does what {@code status} tells the operator to do when a rebuilt node lacks the archive that a replacement, or a
+     * node without a retention period, needs.
      */
     private void restoreMissingArchives() {
+        boolean isHistoryMissing = simulation.getLiveNodes().stream()
+                .filter(SimulatedNode::isRunning)
+                .flatMap(node -> node.getNode().getReplicaStatuses().getStorageFaults().stream())
+                .anyMatch(fault -> fault.kind() == StorageFault.Kind.HISTORY_MISSING);
         for (SimulatedNode node : simulation.getLiveNodes()) {
-            if (node.isRunning()
-                    && node.getNode()
-                                    .getContext()
-                                    .getCounters()
-                                    .getCounter("shipping_failed_history_reads")
-                                    .sum()
-                            > 0) {
+            if (isHistoryMissing
+                    || (node.isRunning()
+                            && node.getNode()
+                                            .getContext()
+                                            .getCounters()
+                                            .getCounter("shipping_failed_history_reads")
+                                            .sum()
+                                    > 0)) {
                 simulation.getCluster().getNodes().forEach(node::copyArchiveFrom);
             }
         }

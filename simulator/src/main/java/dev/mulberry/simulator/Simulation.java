@@ -18,6 +18,7 @@ import dev.mulberry.simulator.check.ControlVersionChecker;
 import dev.mulberry.simulator.check.ConvergenceChecker;
 import dev.mulberry.simulator.check.CounterpartyChecker;
 import dev.mulberry.simulator.check.HaltChecker;
+import dev.mulberry.simulator.check.HistoryCopyChecker;
 import dev.mulberry.simulator.check.OperatorCommands;
 import dev.mulberry.simulator.check.TrackedRequest;
 import dev.mulberry.simulator.check.TradingDayChecker;
@@ -95,7 +96,9 @@ public final class Simulation {
                         new ControlVersionChecker(shard),
                         getOperatorCommands().createReplicaObserver(shard)));
         checkers.setNodes(cluster::getNodes);
-        cluster.setHostListener(new VerifiedMajorityChecker(cluster));
+        cluster.setHostListeners(
+                new VerifiedMajorityChecker(cluster),
+                new HistoryCopyChecker(cluster, getOperatorCommands()::hasAcceptedHistoryLoss));
         referenceData = ReferenceData.createInitial(settings.getSiteCount(), SecretHash.hashSecret(Cluster.SECRET));
     }
 

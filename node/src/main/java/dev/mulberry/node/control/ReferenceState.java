@@ -140,7 +140,8 @@ final class ReferenceState {
      * replacement. Until it is complete, it therefore goes by the installation alone.
      */
     boolean isActive(int site, long installationId) {
-        return !(installationComplete && data.getSiteState(site).retired()) && !retiredInstallationIds.contains(installationId);
+        return !(installationComplete && data.getSiteState(site).retired())
+                && !retiredInstallationIds.contains(installationId);
     }
 
     int countSiteTransitions() {

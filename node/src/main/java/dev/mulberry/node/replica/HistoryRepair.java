@@ -1,7 +1,5 @@
 package dev.mulberry.node.replica;
 
-import dev.mulberry.storage.history.HistoryQuery;
-
 import dev.mulberry.node.replica.TransferMessage.ArchiveMissing;
 import dev.mulberry.node.replica.TransferMessage.HistoryData;
 import dev.mulberry.node.replica.TransferMessage.HistoryExpired;
@@ -12,6 +10,7 @@ import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.storage.history.HistoryEvent;
 import dev.mulberry.storage.history.HistoryGap;
+import dev.mulberry.storage.history.HistoryQuery;
 import dev.mulberry.storage.history.IndexAndHash;
 import dev.mulberry.storage.history.OriginLog;
 import dev.mulberry.storage.history.ShardHistory;
@@ -214,7 +213,9 @@ final class HistoryRepair {
             nextIndex = other.contains(nextIndex) ? other.last().index() + 1 : nextIndex;
         }
         log.read(HistoryQuery.ofRange(nextIndex, nextIndex, 1), page -> {
-            if (page.getEventCount() == 0 || !replica.isExpired(origin, range.toIndex(), page.getEvent(0).getTimestamp())) {
+            if (page.getEventCount() == 0
+                    || !replica.isExpired(
+                            origin, range.toIndex(), page.getEvent(0).getTimestamp())) {
                 return;
             }
             if (!log.isVerifiedThrough(range.toIndex())) {

@@ -86,7 +86,10 @@ public interface ReplicatedStateMachine {
         return false;
     }
 
-    /** Returns whether retention would now archive the events through {@code lastIndex}, which precede {@code nextTimestamp}. */
+    /**
+     * Returns whether retention would now archive the events through {@code lastIndex}, which precede
+     * {@code nextTimestamp}.
+     */
     default boolean isExpired(int origin, long lastIndex, long nextTimestamp) {
         return false;
     }

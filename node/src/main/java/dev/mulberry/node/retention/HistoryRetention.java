@@ -54,7 +54,8 @@ public final class HistoryRetention {
 
     private static long getAcknowledgedIndex(ShardEngine engine, int origin) {
         return IntStream.range(0, engine.getSettings().siteCount())
-                .filter(site -> site != origin && site != engine.getSettings().site() && !awaitsReplacement(engine, site))
+                .filter(site ->
+                        site != origin && site != engine.getSettings().site() && !awaitsReplacement(engine, site))
                 .mapToLong(site -> engine.getImportedIndex(site, origin))
                 .reduce(engine.getLastIndex(origin), Math::min);
     }

@@ -206,7 +206,8 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
 
     @Override
     public boolean isExpired(int origin, long lastIndex, long nextTimestamp) {
-        return new HistoryRetention(engine, node.getSettings().historyRetention()).coversEvents(origin, lastIndex, nextTimestamp);
+        return new HistoryRetention(engine, node.getSettings().historyRetention())
+                .coversEvents(origin, lastIndex, nextTimestamp);
     }
 
     @Override

@@ -1,8 +1,7 @@
 package dev.mulberry.node.shipping;
 
-import dev.mulberry.engine.site.Sites;
-
 import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.engine.site.Sites;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shard.Shard;
 import java.util.List;

@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The replacement cannot relay or keep events that it has only as state. So it adopts a snapshot only once both
  * survivors have committed all of them. While one of them is out of contact with this site or with the other, the
- * ordinary import goes on instead. If that stalls, as it does at a gap in the source's history, the snapshot of the only
- * site that is not retired suffices.
+ * ordinary import goes on instead. If that stalls, as it does at a gap in the source's history, the snapshot of the
+ * only site that is not retired suffices.
  */
 final class SnapshotJoin {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotJoin.class);
@@ -86,7 +86,9 @@ final class SnapshotJoin {
             endAttempt();
             return;
         }
-        long eventCount = IntStream.range(0, NodeId.MAX_SITE_COUNT).mapToLong(shard.getEngine()::getLastIndex).sum();
+        long eventCount = IntStream.range(0, NodeId.MAX_SITE_COUNT)
+                .mapToLong(shard.getEngine()::getLastIndex)
+                .sum();
         if (eventCount != importedEventCount || survivors.isEmpty()) {
             importedEventCount = eventCount;
             importProgressNanos = nowNanos;
@@ -191,7 +193,10 @@ final class SnapshotJoin {
 
     /** Returns the last index of {@code origin} that all holders have committed. */
     private long findCommonIndex(int origin) {
-        return holders.stream().mapToLong(link -> link.getView(origin).log().committedIndex()).min().orElseThrow();
+        return holders.stream()
+                .mapToLong(link -> link.getView(origin).log().committedIndex())
+                .min()
+                .orElseThrow();
     }
 
     private SiteProgress getViewOfThirdSite(SiteLink link) {

@@ -36,6 +36,7 @@ public final class OperatorCommands {
     private final Map<ViewKey, RestrictionVersion> appliedVersions = new HashMap<>();
     private final Scheduler scheduler;
     private final Supplier<List<SimulatedNode>> nodes;
+    private boolean hasAcceptedHistoryLoss;
 
     public OperatorCommands(Scheduler scheduler, Supplier<List<SimulatedNode>> nodes) {
         this.scheduler = scheduler;
@@ -50,6 +51,7 @@ public final class OperatorCommands {
         List<String> arguments = rows.stream().flatMap(List::stream).toList();
         String argument = arguments.isEmpty() ? "" : arguments.getFirst();
         String id = arguments.size() > 1 ? arguments.get(1) : "";
+        hasAcceptedHistoryLoss |= name.equals("site.retire") && arguments.contains("accept-history-loss");
         boolean hasId = streamRunningNodes(site)
                 .allMatch(node -> node.getSiteState().getSiteRulesVersion() >= OperatorCommand.ID_RULES_VERSION);
         Optional<OperatorCommand> attempt = readData(site)
@@ -84,6 +86,10 @@ public final class OperatorCommands {
         if (shard.getEngine().getControls().getControlVersion() >= data.getVersion()) {
             appliedVersions.merge(view, data.getRestrictionVersion(), OperatorCommand::mergeVersions);
         }
+    }
+
+    public boolean hasAcceptedHistoryLoss() {
+        return hasAcceptedHistoryLoss;
     }
 
     public boolean hasScheduleLoad() {

@@ -34,7 +34,7 @@ public final class Cluster {
     private final Recorder recorder;
     private final Network network;
     private final Function<Shard, List<ShardService>> observerFactory;
-    private HostListener hostListener = HostListener.NONE;
+    private List<HostListener> hostListeners = List.of();
     private int sessionCount;
 
     /** Creates bootstrapped, stopped nodes. {@code observerFactory} attaches the checkers to each shard replica. */
@@ -67,8 +67,8 @@ public final class Cluster {
     }
 
     /** Call it before any node starts. */
-    public void setHostListener(HostListener listener) {
-        hostListener = listener;
+    public void setHostListeners(HostListener... listeners) {
+        hostListeners = List.of(listeners);
     }
 
     public ClusterSettings getSettings() {
@@ -141,8 +141,8 @@ public final class Cluster {
         }
     }
 
-    HostListener getHostListener() {
-        return hostListener;
+    List<HostListener> getHostListeners() {
+        return hostListeners;
     }
 
     List<ShardService> createObservers(Shard shard) {

@@ -2,8 +2,6 @@ package dev.mulberry.simulator.runtime;
 
 /** Observes the life cycle of the machines. */
 public interface HostListener {
-    HostListener NONE = new HostListener() {};
-
     default void onBootstrap(SimulatedNode node) {}
 
     /** Reports a reboot, a new host, or a start on a log that lacks synced batches. */
@@ -11,6 +9,8 @@ public interface HostListener {
 
     /** Precedes {@link #onContinuityLost} for the new host. */
     default void onHostReplaced(SimulatedNode node, ReplacedHost host) {}
+
+    default void onProcessStarting(SimulatedNode node) {}
 
     default void onProcessStarted(SimulatedNode node) {}
 

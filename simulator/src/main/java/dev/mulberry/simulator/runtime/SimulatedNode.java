@@ -137,7 +137,7 @@ public final class SimulatedNode {
     public void bootstrap(SiteIdentity identity) {
         replaceDisk(new MemoryFileSystem());
         provenance = new DiskProvenance();
-        cluster.getHostListener().onBootstrap(this);
+        cluster.getHostListeners().forEach(listener -> listener.onBootstrap(this));
         try {
             Node.bootstrap(disk, continuity, getId(), identity, config.topology(), config.settings());
         } catch (IOException e) {
@@ -177,6 +177,7 @@ public final class SimulatedNode {
         if (!hasRunningReplacedHost()) {
             clock.resetMonotonicOrigin();
         }
+        cluster.getHostListeners().forEach(listener -> listener.onProcessStarting(this));
         try {
             process = new NodeProcess(this, cluster, config);
         } catch (IOException e) {
@@ -186,9 +187,9 @@ public final class SimulatedNode {
         }
         if (process != null) {
             if (!provenance.recordStart(getNode().getWriteAheadLog().getNextBatchNumber(), getGroups())) {
-                cluster.getHostListener().onContinuityLost(this);
+                cluster.getHostListeners().forEach(listener -> listener.onContinuityLost(this));
             }
-            cluster.getHostListener().onProcessStarted(this);
+            cluster.getHostListeners().forEach(listener -> listener.onProcessStarted(this));
             scheduleAttestation(process);
         }
     }
@@ -291,7 +292,7 @@ public final class SimulatedNode {
         List.copyOf(frozen.getClientLinks()).forEach(ClientLink::reset);
         replaceDisk(new MemoryFileSystem());
         replacedHosts.add(new ReplacedHost(frozen));
-        cluster.getHostListener().onHostReplaced(this, replacedHosts.getLast());
+        cluster.getHostListeners().forEach(listener -> listener.onHostReplaced(this, replacedHosts.getLast()));
         clearContinuityRecord();
         start();
         return replacedHosts.getLast();
@@ -418,7 +419,7 @@ public final class SimulatedNode {
 
     private void clearContinuityRecord() {
         continuity = ContinuityRecord.createInMemory(lineageRandom);
-        cluster.getHostListener().onContinuityLost(this);
+        cluster.getHostListeners().forEach(listener -> listener.onContinuityLost(this));
     }
 
     private void scheduleAttestation(NodeProcess current) {
@@ -454,7 +455,7 @@ public final class SimulatedNode {
 
     private void recordProcessEnd() {
         updateProvenance();
-        cluster.getHostListener().onProcessEnding(this);
+        cluster.getHostListeners().forEach(listener -> listener.onProcessEnding(this));
     }
 
     private void setPaused(boolean paused) {

@@ -59,6 +59,16 @@ final class RetirementFaults {
             scheduler.schedule(choices.chooseDuration(8000), cut::heal);
         }
         runCommands(siteNames.subList(0, choices.getRandom().nextInt(2, siteNames.size() + 1)));
+        recordRetirement();
+    }
+
+    /** Orders the retirement of one site once, and declares it lost if that succeeds. */
+    void tryRetirement(String targetName) {
+        runCommands(List.of(targetName));
+        recordRetirement();
+    }
+
+    private void recordRetirement() {
         if (!listRetiredSites().isEmpty()) {
             String retiredName = listRetiredSites().getFirst();
             simulation.getCluster().getRecorder().recordOccurrence("fault.opposite_retirement_decided", retiredName);

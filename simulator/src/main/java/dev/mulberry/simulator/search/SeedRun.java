@@ -3,6 +3,7 @@ package dev.mulberry.simulator.search;
 import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.engine.site.InstrumentControls;
 import dev.mulberry.node.reference.ReferenceData;
+import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.simulator.Simulation;
@@ -54,6 +55,8 @@ public record SeedRun(
     private static final int SEEDS_PER_CANCEL_ON_DISCONNECT = 4;
     private static final int SEEDS_PER_ZONED_CLUSTER = 2;
     private static final int SEEDS_PER_UPGRADE = 7;
+    private static final int SEEDS_PER_HISTORY_ROUND = 11;
+    private static final int SEEDS_PER_MIXED_RETENTION = 2;
     private static final int SEEDS_PER_QUOTE_PROTECTION = 3;
 
     /** Runs the seed, passing each line of its trace to {@code traceOutput} if that is not null. */
@@ -73,6 +76,9 @@ public record SeedRun(
                 scheduleUpgrade(simulation, random, EntryWriter.MIN_RULES_VERSION);
             } else if (seed % SEEDS_PER_UPGRADE == 5) {
                 scheduleUpgrade(simulation, random, EntryWriter.MAX_RULES_VERSION - 1);
+            }
+            if (settings.hasRetention() && seed % SEEDS_PER_MIXED_RETENTION == 1) {
+                removeSomeRetentionPeriods(simulation, random);
             }
             runRounds(simulation.startCluster(), seed);
             if (settings.zoneCount() > 0) {
@@ -103,6 +109,20 @@ public record SeedRun(
                 random.nextBoolean());
         return new ClusterSettings(
                 nodeCounts, replicaCount, random.nextInt(1, 4), random.nextInt(4) == 0, nodeSettings);
+    }
+
+    private static void removeSomeRetentionPeriods(Simulation simulation, RandomGenerator random) {
+        simulation.getCluster().getRecorder().recordOccurrence("topology.mixed_retention");
+        NodeSettings settings = simulation.getCluster().getSettings().nodeSettings();
+        simulation.getLiveNodes().stream()
+                .filter(_ -> random.nextBoolean())
+                .forEach(node -> node.setSettings(new NodeSettings(
+                        settings.shardLoopCount(),
+                        settings.gatewayLoopCount(),
+                        settings.logBytes(),
+                        settings.bufferScale(),
+                        Duration.ZERO,
+                        settings.fastFailureDetection())));
     }
 
     private static void verifyZones(Simulation simulation, Map<Integer, String> zonesByNodeId) {
@@ -231,6 +251,12 @@ public record SeedRun(
         for (int round = 0; round < roundCount; round++) {
             new FaultRound(simulation, workload, backups, counterparties, risks, new RandomChoices(simulation))
                     .runRound();
+        }
+        // A third verification would run out of accounts.
+        if (seed % SEEDS_PER_HISTORY_ROUND == 3
+                && roundCount == 1
+                && simulation.getLiveSiteNames().size() == NodeId.MAX_SITE_COUNT) {
+            new HistoryRound(simulation, new RandomChoices(simulation)).runRound();
         }
         lotSizeChecker.checkEvents(simulation.getCommittedLogs());
         minFillChecker.checkEvents(simulation.getCommittedLogs());

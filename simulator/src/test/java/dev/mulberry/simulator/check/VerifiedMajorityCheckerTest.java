@@ -58,7 +58,7 @@ class VerifiedMajorityCheckerTest {
     /** The first node's host is replaced, and the second restarts with a hidden reboot, beside one verified disk. */
     private void restartBesideReplacedHost(boolean wasVerified, boolean resumes) {
         VerifiedMajorityChecker checker = new VerifiedMajorityChecker(simulation.getCluster());
-        simulation.getCluster().setHostListener(checker);
+        simulation.getCluster().setHostListeners(checker);
         List<SimulatedNode> nodes = simulation.startCluster().getNodes("a");
         simulation.runFor(Duration.ofSeconds(1));
         if (!wasVerified) {
@@ -83,7 +83,7 @@ class VerifiedMajorityCheckerTest {
     /** The first node claims {@code witnessCount} witnesses for its two groups. */
     private void restartWithHiddenReboots(int rebootCount, int witnessCount) {
         VerifiedMajorityChecker checker = new VerifiedMajorityChecker(simulation.getCluster());
-        simulation.getCluster().setHostListener(checker);
+        simulation.getCluster().setHostListeners(checker);
         List<SimulatedNode> nodes = simulation.startCluster().getNodes("a");
         nodes.forEach(SimulatedNode::kill);
         nodes.subList(0, rebootCount).forEach(checker::onContinuityLost);

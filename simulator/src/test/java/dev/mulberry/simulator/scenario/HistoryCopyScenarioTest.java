@@ -1,12 +1,10 @@
 package dev.mulberry.simulator.scenario;
 
-import dev.mulberry.node.replica.StorageFault;
-
-import dev.mulberry.engine.ShardEngine;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.node.replica.StorageFault;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.LoopRole;
 import dev.mulberry.node.runtime.NodeId;
@@ -109,7 +107,8 @@ class HistoryCopyScenarioTest extends Scenario {
         assertThat(awaitLeader("b").getShard(0).getConfirmedIndex()).isLessThan(lastIndex);
         missingHistory.heal();
         simulation.awaitReadiness();
-        simulation.runUntil("b's events are confirmed", () -> awaitLeader("b").getShard(0).getConfirmedIndex() >= lastIndex);
+        simulation.runUntil(
+                "b's events are confirmed", () -> awaitLeader("b").getShard(0).getConfirmedIndex() >= lastIndex);
         assertThat(getEngine("c").getCutoffIndex(0, 0)).isNotEqualTo(ShardEngine.NO_CUTOFF);
         simulation.runUntil(
                 "the loss is named",
@@ -143,7 +142,8 @@ class HistoryCopyScenarioTest extends Scenario {
             runForMillis(30);
         }
 
-        assertThat(simulation.getNodes("a")).allMatch(node -> getLog(node).getStartPosition().index() > 600);
+        assertThat(simulation.getNodes("a"))
+                .allMatch(node -> getLog(node).getStartPosition().index() > 600);
     }
 
     @Test

@@ -1,11 +1,10 @@
 package dev.mulberry.simulator.scenario;
 
-import dev.mulberry.client.session.MovePolicy;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.model.HistoryQuery;
 import dev.mulberry.client.model.Order;
+import dev.mulberry.client.session.MovePolicy;
 import dev.mulberry.client.session.Queries;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.node.runtime.NodeSettings;
@@ -167,7 +166,9 @@ class SiteFromSnapshotScenarioTest extends Scenario {
         simulation.replaceSite("c");
 
         simulation.awaitReadiness();
-        simulation.runUntil("site b has the fill", () -> getNode("b1").getShard(0).getEngine().getLastIndex(0) >= lastIndex);
+        simulation.runUntil(
+                "site b has the fill",
+                () -> getNode("b1").getShard(0).getEngine().getLastIndex(0) >= lastIndex);
     }
 
     @Test
@@ -185,7 +186,8 @@ class SiteFromSnapshotScenarioTest extends Scenario {
         missingHistory.heal();
 
         assertThat(buy(trader, 1)).isEqualTo(1);
-        assertThat(awaitLeader("c").getShard(0).getHistory().getLog(0).isInGap(2000)).isTrue();
+        assertThat(awaitLeader("c").getShard(0).getHistory().getLog(0).isInGap(2000))
+                .isTrue();
     }
 
     private void retireSiteAfterTrading(int burstCount) {
