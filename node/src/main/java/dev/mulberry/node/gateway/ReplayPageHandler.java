@@ -143,9 +143,9 @@ final class ReplayPageHandler {
         }
 
         void completePage(boolean live) {
-            replays.removeGroup(replayId);
             Cursor next = Cursor.of(page::next);
             Reason failure = Reason.get(page.reason());
+            replays.removeGroup(replayId, failure == Reason.UNAVAILABLE);
             for (Session session : group) {
                 if (failure == Reason.NONE && !isLateStart(session)) {
                     advanceStream(session, next, live);

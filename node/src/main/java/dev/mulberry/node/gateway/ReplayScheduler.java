@@ -5,7 +5,10 @@ import dev.mulberry.node.feed.Cursor;
 import dev.mulberry.node.feed.codec.ReplayRequestEncoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -15,7 +18,8 @@ import org.agrona.collections.Long2ObjectHashMap;
  * Groups the streams of one shard that need a replay page, so that one scan of history serves many sessions.
  *
  * <p>A page starts at the oldest cursor of its group. Only streams that lag by a similar amount share a page, and
- * groups take turns, so a session that replays a whole day does not delay those that missed a second.
+ * groups take turns, so a session that replays a whole day does not delay those that missed a second. A group whose
+ * page is unavailable is halved, so that a cursor among missing events holds up no later one.
  */
 final class ReplayScheduler {
     private static final int MAX_OUTSTANDING_PAGE_COUNT = 2;
@@ -36,6 +40,11 @@ final class ReplayScheduler {
     private final Cursor feedCursor;
     private final ArrayDeque<Session> waitingSessions = new ArrayDeque<>();
     private final Long2ObjectHashMap<List<Session>> groupsByReplayId = new Long2ObjectHashMap<>();
+
+    /** The group keys of the streams whose last page was unavailable. They exceed the key of any lag. */
+    private final Map<Session, Long> splitKeysBySession = new HashMap<>();
+
+    private long nextSplitKey = 1L << 62;
     private long nextReplayId;
 
     ReplayScheduler(GatewayContext context, int shardId, Cursor feedCursor) {
@@ -52,6 +61,7 @@ final class ReplayScheduler {
     /** Releases closed sessions, which would accumulate while the shard has no leader. */
     void removeClosedStreams() {
         waitingSessions.removeIf(Session::isClosed);
+        splitKeysBySession.keySet().removeIf(Session::isClosed);
         updateReplayingFlag();
     }
 
@@ -74,7 +84,17 @@ final class ReplayScheduler {
     }
 
     /** Ends a page. The caller adds the streams that need more. */
-    void removeGroup(long replayId) {
+    void removeGroup(long replayId, boolean isUnavailable) {
+        List<Session> group = getGroup(replayId);
+        if (isUnavailable) {
+            group.sort(Comparator.comparingLong(session -> session.countDeliveredEvents(shardId)));
+            for (int index = 0; index < group.size(); index++) {
+                splitKeysBySession.put(group.get(index), nextSplitKey + (2 * index < group.size() ? 0 : 1));
+            }
+            nextSplitKey += 2;
+        } else if (!splitKeysBySession.isEmpty()) {
+            group.forEach(splitKeysBySession::remove);
+        }
         groupsByReplayId.remove(replayId);
         updateReplayingFlag();
     }
@@ -82,6 +102,7 @@ final class ReplayScheduler {
     void clear() {
         waitingSessions.clear();
         groupsByReplayId.clear();
+        splitKeysBySession.clear();
         updateReplayingFlag();
     }
 
@@ -134,6 +155,9 @@ final class ReplayScheduler {
             return STARTING_GROUP;
         }
 
+        if (!splitKeysBySession.isEmpty() && splitKeysBySession.containsKey(session)) {
+            return splitKeysBySession.get(session);
+        }
         long lagEventCount = Math.max(0, feedCursor.countEvents() - session.countDeliveredEvents(shardId));
         return Long.signum(lagEventCount) + Long.highestOneBit(lagEventCount / SHORT_LAG_EVENT_COUNT);
     }

@@ -7,6 +7,8 @@ import dev.mulberry.client.model.Order;
 import dev.mulberry.client.session.MovePolicy;
 import dev.mulberry.client.session.Queries;
 import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.node.replica.codec.HistoryDataDecoder;
+import dev.mulberry.node.replica.codec.MessageHeaderDecoder;
 import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.protocol.HistoryView;
 import dev.mulberry.simulator.Simulation;
@@ -182,7 +184,13 @@ class SiteFromSnapshotScenarioTest extends Scenario {
         fillOrders(otherTrader, 10);
         joinSite();
 
-        simulation.getNetwork().limitBandwidth(Message::isHistoryPage, 20_000);
+        dropMessages(message -> {
+            if (!message.isHistoryPage()) {
+                return false;
+            }
+            var page = new HistoryDataDecoder().wrapAndApplyHeader(message.bytes(), 0, new MessageHeaderDecoder());
+            return page.origin() == 0 && page.firstIndex() < 3000;
+        });
         missingHistory.heal();
 
         assertThat(buy(trader, 1)).isEqualTo(1);
