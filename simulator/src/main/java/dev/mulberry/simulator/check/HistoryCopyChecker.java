@@ -2,6 +2,7 @@ package dev.mulberry.simulator.check;
 
 import static dev.mulberry.simulator.runtime.Violation.require;
 
+import dev.mulberry.node.Node;
 import dev.mulberry.node.reference.SiteState;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.NodeId;
@@ -45,7 +46,7 @@ public final class HistoryCopyChecker implements HostListener {
     private record ReplicaKey(SimulatedNode node, int shard) {}
 
     /** @param startIndexes by origin; the maximum if the log may still find out where it starts */
-    private record Sample(ShardHistory files, List<Long> startIndexes) {}
+    private record Sample(Node process, ShardHistory files, List<Long> startIndexes) {}
 
     private final Map<LogKey, Long> inheritedIndexes = new HashMap<>();
 
@@ -76,7 +77,6 @@ public final class HistoryCopyChecker implements HostListener {
     @Override
     public void onProcessStarted(SimulatedNode node) {
         for (int shardId = 0; shardId < cluster.getSettings().shardCount(); shardId++) {
-            samples.remove(new ReplicaKey(node, shardId));
             listLogs(node, shardId).forEach(log -> checkStart(node, log));
             sampleReplica(node, shardId);
         }
@@ -138,7 +138,7 @@ public final class HistoryCopyChecker implements HostListener {
             logs.forEach(log -> checkSkip(node, log, previous));
             return;
         }
-        if (previous != null) {
+        if (previous != null && previous.process().equals(node.getNode())) {
             logs.forEach(log -> checkDeletion(node, log, previous.files().getLog(log.origin())));
         }
         List<Long> startIndexes = logs.stream()
@@ -147,7 +147,7 @@ public final class HistoryCopyChecker implements HostListener {
                         ? Long.MAX_VALUE
                         : log.getStartPosition().index())
                 .toList();
-        samples.put(new ReplicaKey(node, shardId), new Sample(files, startIndexes));
+        samples.put(new ReplicaKey(node, shardId), new Sample(node.getNode(), files, startIndexes));
     }
 
     private static void checkSkip(SimulatedNode node, LogKey log, Sample first) {
