@@ -59,7 +59,7 @@ final class GapReporter {
                     new StorageFault(
                             StorageFault.Kind.HISTORY_MISSING,
                             events
-                                    + " are missing, and no other node or site supplies them. If they were archived, put the files back into archive/ of a node that archived them, or set history_retention_hours for this node."));
+                                    + " are missing, and no other node or site supplies them. Copy their files into archive/ of this node, from an archive or with `mulberry restore --archive`. Or set history_retention_hours for this node, which skips them once they are that old."));
         }
         boolean isInherited = gap.cause() == HistoryGap.Cause.INHERITED;
         String remedy = isInherited

@@ -40,6 +40,7 @@ final class HistoryRepair {
     private final LogStartSurvey startSurvey;
     private final HistoryFetcher fetcher;
     private final ArchiveRequester archiveRequester;
+    private final LocalArchiveFetcher localArchive;
     private final GapReporter gapReporter;
 
     HistoryRepair(Replica replica, NodeContext node, ReplicaHistory history, CoverageSurvey survey) {
@@ -53,6 +54,7 @@ final class HistoryRepair {
         startSurvey = new LogStartSurvey(replica, node);
         fetcher = new HistoryFetcher(replica, startSurvey);
         archiveRequester = new ArchiveRequester(replica, history, fetcher);
+        localArchive = new LocalArchiveFetcher(replica, history, archiveRequester::isRefusedBySources, this::fillGaps);
         gapReporter = new GapReporter(replica.getGroup(), history, startSurvey, survey, archiveRequester, disk);
     }
 
@@ -71,15 +73,13 @@ final class HistoryRepair {
         }
         List<HistoryEvent> events = data.events();
         boolean hasSplitGap = gapSchedule.trySplitGap(origin, getLog(origin), events.getFirst());
-        boolean hasFilledGap = writer.fillGaps(origin, getLog(origin), events::get, events.size());
+        boolean hasFilledGap = fillGaps(origin, events);
         boolean hasAppended = history.appendFetchedEvents(origin, events);
-        if (hasFilledGap) {
-            survey.onStoredPage();
+        if (hasAppended) {
+            disk.recordTransfer(countBytes(events));
         }
         if (hasFilledGap || hasAppended) {
             replica.incrementCounter("history_pages_fetched");
-            disk.recordTransfer(
-                    events.stream().mapToLong(HistoryEvent::getLength).sum());
         }
         if (hasSplitGap || hasFilledGap || hasAppended) {
             fetcher.onStoredPage(senderId, nowNanos);
@@ -151,7 +151,21 @@ final class HistoryRepair {
             fetcher.sendRequest(listMissingRanges(), nowNanos);
             IntStream.range(0, history.getOriginCount()).forEach(this::resolveUnknownStart);
         }
-        return Math.max(nowNanos, fetcher.getDeadlineNanos());
+        long deadlineNanos = disk.getSpareBytes() > 0 ? localArchive.poll(nowNanos) : Loop.NO_DEADLINE;
+        return Math.max(nowNanos, Math.min(deadlineNanos, fetcher.getDeadlineNanos()));
+    }
+
+    private boolean fillGaps(int origin, List<HistoryEvent> events) {
+        boolean hasStoredEvents = writer.fillGaps(origin, getLog(origin), events::get, events.size());
+        if (hasStoredEvents) {
+            survey.onStoredPage();
+            disk.recordTransfer(countBytes(events));
+        }
+        return hasStoredEvents;
+    }
+
+    private static long countBytes(List<HistoryEvent> events) {
+        return events.stream().mapToLong(HistoryEvent::getLength).sum();
     }
 
     /**

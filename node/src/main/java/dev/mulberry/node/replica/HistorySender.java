@@ -168,7 +168,7 @@ final class HistorySender {
     }
 
     /** Returns a list without copying: each element is valid until the next is read. */
-    private static List<HistoryEvent> viewEvents(HistoryPage page) {
+    static List<HistoryEvent> viewEvents(HistoryPage page) {
         return new AbstractList<>() {
             @Override
             public HistoryEvent get(int index) {

@@ -116,11 +116,9 @@ class HistoryCopyScenarioTest extends Scenario {
                         .anyMatch(fault -> fault.kind() == StorageFault.Kind.HISTORY_MISSING));
 
         // The final checks need the whole history, so the operator supplies the files of the retired site.
-        SimulatedNode node = getNode("b1");
-        node.kill();
         for (String path : lostDisk.listPaths("history/0-")) {
             if (path.endsWith(".events")) {
-                node.getDisk().setContents(path, lostDisk.getContents(path));
+                getNode("b1").getDisk().setContents(path.replace("history/", "archive/"), lostDisk.getContents(path));
             }
         }
     }
@@ -268,9 +266,28 @@ class HistoryCopyScenarioTest extends Scenario {
         assertThat(getNode("a2").getNode().isReady()).isTrue();
         assertThat(listProblems())
                 .anyMatch(problem -> problem.matches("a2: events 1 to [0-9]+ of history/0-0 are missing, and no .*"));
-        archiveCopy
-                .listPaths("archive/")
-                .forEach(path -> getNode("a1").getDisk().setContents(path, archiveCopy.getContents(path)));
+        copyArchive(archiveCopy, getNode("a1"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void eventsThatEveryNodeHasReopenedReturnFromAnArchiveOrExpire(boolean restoresFiles) {
+        startWithRetention(ClusterSettings.SHORT_RETENTION.withNodeCounts(3), _ -> true);
+        MemoryFileSystem archiveCopy = getNode("a1").getDisk().copy();
+        List<SimulatedNode> nodes = simulation.getNodes("a");
+        nodes.forEach(HistoryCopyScenarioTest::deleteArchive);
+        nodes.forEach(HistoryCopyScenarioTest::restartWithoutRetention);
+        runForMillis(5000);
+        assertThat(nodes).allMatch(node -> getLog(node).isInGap(1));
+
+        if (restoresFiles) {
+            copyArchive(archiveCopy, getNode("a2"));
+        } else {
+            nodes.forEach(node -> node.setSettings(RETENTION));
+            cyclePower("a");
+        }
+
+        nodes.forEach(this::awaitHistory);
     }
 
     @Test
@@ -439,6 +456,10 @@ class HistoryCopyScenarioTest extends Scenario {
         node.kill();
         node.setSettings(NO_RETENTION);
         node.start();
+    }
+
+    private static void copyArchive(MemoryFileSystem source, SimulatedNode target) {
+        source.listPaths("archive/").forEach(path -> target.getDisk().setContents(path, source.getContents(path)));
     }
 
     private static void deleteArchive(SimulatedNode node) {

@@ -237,9 +237,13 @@ public final class OriginLog {
 
     /** Reads one page of events that retention has moved to the archive, as far as their files are still there. */
     public void readArchived(HistoryQuery query, Consumer<HistoryPage> callback) {
+        readArchived(query, startPosition, callback);
+    }
+
+    /** Like {@link #readArchived(HistoryQuery, Consumer)}, for files that lead to {@code end}, such as a gap's. */
+    public void readArchived(HistoryQuery query, IndexAndHash end, Consumer<HistoryPage> callback) {
         HistoryPage page = new HistoryPage(query);
-        IndexAndHash start = startPosition;
-        archive.submitRead(() -> archiveReader.fillPage(page, start), () -> callback.accept(page));
+        archive.submitRead(() -> archiveReader.fillPage(page, end), () -> callback.accept(page));
     }
 
     /**
