@@ -52,6 +52,17 @@ public final class ClockGuard {
                 : current.estimate.getTimeAt(nowNanos);
     }
 
+    /**
+     * Like {@link #readReferenceNanos}, but no later than a wall clock that fails the check, because either may be the
+     * wrong one. For decisions that cannot be undone.
+     */
+    public long readReachedNanos() {
+        long referenceNanos = readReferenceNanos();
+        return referenceNanos == HybridTimestamp.UNSTAMPED || mayStamp()
+                ? referenceNanos
+                : Math.min(referenceNanos, timeSource.getWallNanos());
+    }
+
     /** Returns a wall reading that passed the clock check, or {@link HybridTimestamp#UNSTAMPED}. Call it per batch. */
     public long readCheckedWallNanos() {
         long wallNanos = tryReadWallNanos();

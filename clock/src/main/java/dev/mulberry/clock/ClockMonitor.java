@@ -204,7 +204,7 @@ public final class ClockMonitor {
 
     private void publishReference(TimeEstimate estimate, long siteDistanceNanos, ReferenceSource source) {
         boolean includesOtherSites = source == ReferenceSource.ALL_SITES || source == ReferenceSource.TWO_SITES;
-        long distanceNanos = Math.max(siteDistanceNanos, includesOtherSites ? 0 : measureLagBehindSites());
+        long distanceNanos = Math.max(siteDistanceNanos, includesOtherSites ? 0 : measureDistanceFromSites());
         long nowNanos = timeSource.getRawMonotonicNanos();
         distanceNanos = Math.max(
                 distanceNanos,
@@ -217,10 +217,11 @@ public final class ClockMonitor {
     }
 
     /**
-     * Returns how far reference time may be behind that of a majority of sites, or 0 unless it is certainly behind. A
-     * site that was suspended as a whole agrees with itself and with its NTP samples, so only other sites can show it.
+     * Returns how far reference time may be from that of a majority of sites, or 0 unless it certainly differs. A site
+     * that was suspended as a whole, or whose NTP servers are wrong, agrees with itself, so only other sites can show
+     * it.
      */
-    private long measureLagBehindSites() {
+    private long measureDistanceFromSites() {
         long nowNanos = timeSource.getRawMonotonicNanos();
         List<TimeEstimate> siteReferences = nodeIdsBySite.stream()
                 .map(nodeIds -> REFERENCE_MEDIAN.findMedian(
@@ -228,9 +229,14 @@ public final class ClockMonitor {
                 .filter(Objects::nonNull)
                 .toList();
         TimeEstimate median = REFERENCE_MEDIAN.findMedian(siteReferences, nodeIdsBySite.size(), null);
-        return median != null && reference != null && isBehind(median)
-                ? median.getLatestNanos() - reference.getTimeAt(nowNanos)
-                : 0;
+        if (median == null || reference == null) {
+            return 0;
+        }
+        TimeEstimate current = reference.advanceTo(nowNanos);
+        if (current.getEarliestNanos() > median.getLatestNanos()) {
+            return current.timeNanos() - median.getEarliestNanos();
+        }
+        return isBehind(median) ? median.getLatestNanos() - current.timeNanos() : 0;
     }
 
     private static List<TimeEstimate> getFreshSamples(

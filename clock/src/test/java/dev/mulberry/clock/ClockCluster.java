@@ -187,6 +187,14 @@ final class ClockCluster {
         }
     }
 
+    /** Moves the clocks and the NTP servers of {@code site} alone. */
+    void setSiteOffset(char site, long offsetMillis) {
+        nodes.stream().filter(node -> node.name.charAt(0) == site).forEach(node -> {
+            node.ntpOffsetsMillis = new long[] {offsetMillis};
+            node.setOffsetMillis(offsetMillis);
+        });
+    }
+
     void setNtpUncertainty(int serverIndex, Duration uncertainty) {
         uncertaintyNanosByNtpServer.put(serverIndex, uncertainty.toNanos());
     }

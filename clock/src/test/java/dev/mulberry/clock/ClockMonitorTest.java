@@ -315,6 +315,21 @@ class ClockMonitorTest {
         assertThat(cluster.getNode("a1").guard.getStatus().source()).isEqualTo(ReferenceSource.NTP);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {-3_600_000, 2_000, 3_600_000})
+    void siteWhoseClocksFollowWrongNtpServersStops(long offsetMillis) {
+        cluster = new ClockCluster(EXACT, EXACT, EXACT);
+        cluster.restartWithNtpServers(0);
+        cluster.advanceTime(ofSeconds(2));
+
+        cluster.setSiteOffset('c', offsetMillis);
+        assertFailingThroughout(ofSeconds(40), "c1", "c2", "c3");
+
+        cluster.setSiteOffset('c', 0);
+        cluster.advanceTime(ofSeconds(20));
+        assertFailingThroughout(ofSeconds(5));
+    }
+
     @Test
     void fastSlewBetweenNtpPollsIsDetectedAgainstTheSite() {
         cluster = new ClockCluster(EXACT);

@@ -1,5 +1,6 @@
 package dev.mulberry.node.control;
 
+import dev.mulberry.clock.TimeSource;
 import dev.mulberry.node.control.ChangeLog.Prefix;
 import dev.mulberry.node.control.codec.ChangeBatchDecoder;
 import dev.mulberry.node.control.codec.ChangeBatchEncoder;
@@ -41,6 +42,7 @@ final class ChangeExchange {
     private static final long HEAD_FETCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long MAX_ANNOUNCE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MAX_SCHEDULE_LEAD_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int BATCH_BYTES = 768 * 1024;
 
     /** What this node knows about one site's control group. */
@@ -81,6 +83,7 @@ final class ChangeExchange {
     }
 
     private final NodeContext node;
+    private final TimeSource timeSource;
     private final ControlSender sender;
     private final ControlGroup group;
     private final ReferenceState state;
@@ -100,6 +103,7 @@ final class ChangeExchange {
 
     ChangeExchange(NodeContext node, LoopContext loop, ControlGroup group, ReferenceState state) {
         this.node = node;
+        this.timeSource = loop.getTimeSource();
         this.sender = new ControlSender(loop);
         this.group = group;
         this.state = state;
@@ -191,7 +195,7 @@ final class ChangeExchange {
                 .map(
                         source -> "it has lacked operator changes of site "
                                 + NodeId.formatSiteName(NodeId.getSite(source.leaderId))
-                                + " for over 5 s, and imports no event that follows a missing halt, close or disable. Check the links between the sites' control leaders.")
+                                + " for over 5 s, and imports no event that follows a missing halt, close or disable. Check the links between the sites' control leaders, and that site's clocks.")
                 .toList();
     }
 
@@ -313,7 +317,7 @@ final class ChangeExchange {
                 // If the source is retired, its order is void. Otherwise the next head has the order fetched again.
                 source.nextFetchNanos = nowNanos;
                 return;
-            } else if (!group.proposeChange(change)) {
+            } else if (isFutureScheduleStep(change) || !group.proposeChange(change)) {
                 return;
             } else if (!group.getLog().containsChange(change.getId()) && nowNanos >= source.importDeadlineNanos) {
                 source.importDeadlineNanos = nowNanos + MAX_ANNOUNCE_DELAY_NANOS;
@@ -324,6 +328,14 @@ final class ChangeExchange {
             source.nextFetchNanos = nowNanos;
             fetchIfBehind(site, nowNanos);
         }
+    }
+
+    /** A transition is permanent, so one of a site whose clocks are fast waits until a clock here reaches it. */
+    private boolean isFutureScheduleStep(Change change) {
+        long latestNanos =
+                Math.max(timeSource.getWallNanos(), node.getClockGuard().getMaxImportTimestamp());
+        return !group.getLog().containsChange(change.getId())
+                && ScheduleChanges.readStepNanos(change) > latestNanos + MAX_SCHEDULE_LEAD_NANOS;
     }
 
     /** Returns whether {@code change} retires a site other than {@code sourceSite}, and this site lacks it. */

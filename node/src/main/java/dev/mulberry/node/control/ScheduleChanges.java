@@ -38,9 +38,7 @@ final class ScheduleChanges {
             if (!isLoad) {
                 return state == null ? null : state.withTransition(scheduleId, transition);
             }
-            return schedule == null
-                    ? null
-                    : new ScheduleState(scheduleId, schedule, transition.time(), transition.phase());
+            return schedule == null ? null : ScheduleState.createLoaded(scheduleId, schedule, transition);
         }
 
         long computeWithdrawalId() {
@@ -103,6 +101,14 @@ final class ScheduleChanges {
         } catch (IllegalArgumentException _) {
             return false;
         }
+    }
+
+    /** Returns the time of a load or a transition, or 0 for any other change. */
+    static long readStepNanos(Change change) {
+        int templateId = change.getMessage().getTemplateId();
+        return templateId == EnterPhaseDecoder.TEMPLATE_ID || templateId == LoadScheduleDecoder.TEMPLATE_ID
+                ? toNanos(decodeStep(change).transition().time())
+                : 0;
     }
 
     /** Adds a load that enters the phase of {@code time}. If that ends a trading day, it is a close too. */

@@ -51,7 +51,7 @@ final class ScheduleRunner implements PeriodicService {
         long nowNanos = loop.getTimeSource().getMonotonicNanos();
         if (nowNanos >= nextCheckNanos) {
             nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
-            long referenceNanos = node.getClockGuard().readReferenceNanos();
+            long referenceNanos = node.getClockGuard().readReachedNanos();
             if (referenceNanos != HybridTimestamp.UNSTAMPED && commit.isDone()) {
                 checkTransition(current, referenceNanos, nowNanos);
             }

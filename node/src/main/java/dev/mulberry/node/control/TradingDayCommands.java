@@ -133,11 +133,11 @@ final class TradingDayCommands {
 
     private static Instant readReferenceTime(NodeContext node) {
         long referenceNanos = node.getClockGuard().readReferenceNanos();
-        if (referenceNanos == HybridTimestamp.UNSTAMPED) {
+        if (referenceNanos == HybridTimestamp.UNSTAMPED || node.getClockGuard().readReachedNanos() < referenceNanos) {
             throw new CommandException(
                     Reason.CLOCK_UNSYNCHRONIZED,
                     NodeId.formatName(node.getNodeId())
-                            + " has no reference time, and so cannot tell the phase. Nothing changed; see `mulberry status`");
+                            + " has no reference time, or one that is ahead of its clock, and so cannot tell the phase. Nothing changed; see `mulberry status`");
         }
         return Instant.EPOCH.plusNanos(referenceNanos).truncatedTo(ChronoUnit.MILLIS);
     }

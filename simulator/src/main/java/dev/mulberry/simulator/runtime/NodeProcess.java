@@ -299,7 +299,10 @@ final class NodeProcess implements NodeRuntime {
     private void sampleNtpServer() {
         ntpSamples.recordSample(
                 0,
-                new TimeEstimate(host.getClock().getMonotonicNanos(), scheduler.getWallNanos(), NTP_UNCERTAINTY_NANOS));
+                new TimeEstimate(
+                        host.getClock().getMonotonicNanos(),
+                        host.getClock().getNtpServerNanos(),
+                        NTP_UNCERTAINTY_NANOS));
         scheduleAt(scheduler.getNowNanos() + NTP_INTERVAL_NANOS, this::sampleNtpServer);
     }
 }

@@ -14,6 +14,7 @@ public final class SimulatedClock implements TimeSource {
     private long targetOffsetNanos;
     private long driftStartNanos;
     private long driftDurationNanos;
+    private Duration ntpOffset = Duration.ZERO;
 
     SimulatedClock(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -49,6 +50,15 @@ public final class SimulatedClock implements TimeSource {
         }
         double progress = (double) elapsedNanos / driftDurationNanos;
         return startOffsetNanos + (long) ((targetOffsetNanos - startOffsetNanos) * progress);
+    }
+
+    /** Sets how far from true time the answers of this node's NTP server are. */
+    public void setNtpOffset(Duration offset) {
+        ntpOffset = offset;
+    }
+
+    long getNtpServerNanos() {
+        return scheduler.getWallNanos() + ntpOffset.toNanos();
     }
 
     void resetMonotonicOrigin() {

@@ -8,14 +8,17 @@ import dev.mulberry.client.model.Post;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.control.ControlLoop;
 import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.LoopRole;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.TimeInForce;
 import dev.mulberry.protocol.TradingSchedule;
+import dev.mulberry.raft.RaftGroup;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.check.TrackedRequest;
 import dev.mulberry.simulator.runtime.ClusterSettings;
+import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
 import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.simulator.workload.ShortNight;
@@ -25,6 +28,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -352,10 +356,7 @@ class TradingDayScenarioTest extends OperatorScenario {
 
     @Test
     void closeEndsAnOrderAlthoughARolledBackSiteCommitsItsCopyUnderAnOldSequenceNumber() {
-        startCluster(new Simulation(
-                new ClusterSettings(List.of(3, 3, 3), 3, 1, /* hasNtp= */ true, ClusterSettings.DEFAULT.nodeSettings()),
-                1,
-                null));
+        startClusterWithNtp();
         ShortNight night = loadNight(5, 1, 1);
         runForMillis(300);
         List<SimulatedNode> rolledBackNodes = simulation.getNodes("b");
@@ -377,6 +378,64 @@ class TradingDayScenarioTest extends OperatorScenario {
         assertThat(order.getReason()).isEqualTo(Reason.HALTED);
         rolledBackNodes.forEach(SimulatedNode::kill);
         simulation.awaitResult(simulation.getOperator("a").retireSite("b"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a b c", "c"})
+    void fastNtpServersRunNoTransitionEarly(String sites) {
+        startClusterWithNtp();
+        ShortNight night = loadNight(12, 1, 1);
+        List<SimulatedNode> nodes = Stream.of(sites.split(" "))
+                .flatMap(site -> simulation.getNodes(site).stream())
+                .toList();
+
+        nodes.forEach(node -> node.getClock().setNtpOffset(Duration.ofHours(23)));
+        runForMillis(5_000);
+        nodes.forEach(node -> node.getClock().setNtpOffset(Duration.ZERO));
+        runForMillis(3_000);
+
+        assertCloseCount(0);
+        runUntilMillisAfter(night.closeTime(), 500);
+        assertCloseCount(1);
+    }
+
+    @Test
+    void transitionOfAPartitionedSiteWithFastClocksWaitsForItsTime() {
+        startClusterWithNtp();
+        ShortNight night = loadNight(16, 1, 1);
+        // Its shards then stamp nothing, which the checkers would judge by true time.
+        Fault partition = dropMessages(Links.around("c")
+                .or(message -> message.getSchemaId() == RaftGroup.SCHEMA_ID
+                        && Address.getRole(message.source()) == LoopRole.SHARD
+                        && Address.getSite(message.source()) == 2));
+        runForMillis(2_500);
+        for (Duration offset : List.of(Duration.ofSeconds(15), Duration.ZERO)) {
+            for (SimulatedNode node : simulation.getNodes("c")) {
+                node.getClock().setNtpOffset(offset);
+                node.getClock().setOffset(offset);
+            }
+            runForMillis(offset.isZero() ? 1_500 : 5_000);
+        }
+        partition.heal();
+        runForMillis(3_000);
+
+        assertThat(getNode("c1")
+                        .getNode()
+                        .getContext()
+                        .getReferenceData()
+                        .getScheduleState()
+                        .throughTime())
+                .isAfterOrEqualTo(night.closeTime());
+        assertThat(listEvents("a", EventType.VENUE_CLOSED)).isEmpty();
+        runUntilMillisAfter(night.closeTime(), 500);
+        assertThat(listEvents("a", EventType.VENUE_CLOSED)).hasSize(1);
+    }
+
+    private void startClusterWithNtp() {
+        startCluster(new Simulation(
+                new ClusterSettings(List.of(3, 3, 3), 3, 1, /* hasNtp= */ true, ClusterSettings.DEFAULT.nodeSettings()),
+                1,
+                null));
     }
 
     private ShortNight loadNight(int delaySeconds, int closedSeconds, int preOpenSeconds) {
