@@ -83,22 +83,14 @@ final class TradeCheck {
         }
     }
 
-    /**
-     * A session that resumes from a token may be told again, and need not be told of a bust that replaces a void one.
-     */
+    /** A session that resumes from a token may be told again, and so may one whose bust was lost with its site. */
     private void checkBustReports(SessionLog session) {
         Set<EventId> reportedFillIds = new HashSet<>();
         Set<EventId> fillIdsSinceRestart = new HashSet<>();
-        Set<EventId> fillIdsOfVoidBusts = new HashSet<>();
         for (Observation observation : session.observations()) {
             if (observation instanceof Observation.Restarted) {
                 fillIdsSinceRestart.clear();
-                reportedFillIds.addAll(fillIdsOfVoidBusts);
-            } else if (observation instanceof Observation.HistoryLost) {
-                fillIdsOfVoidBusts.clear();
-            } else if (observation instanceof Observation.Busted(FillBust bust) && shard.isVoid(bust.eventId())) {
-                fillIdsOfVoidBusts.add(bust.fillId());
-            } else if (observation instanceof Observation.Busted(FillBust bust)) {
+            } else if (observation instanceof Observation.Busted(FillBust bust) && !shard.isVoid(bust.eventId())) {
                 reportedFillIds.add(bust.fillId());
                 HistoryEvent event = firstBustsByFillId.get(bust.fillId());
                 findings.verifyRule(

@@ -152,7 +152,7 @@ class ControlChecksTest extends CheckFixture {
     }
 
     @Test
-    void acceptsOnlyVoidBustIfSessionRestartedBeforeCutOff() {
+    void requiresSurvivingBustAlsoIfSessionRestartedBeforeCutOff() {
         controls.addBust("Wrong price", 0);
         controls.addVoidNotice();
         List<Observation> traderLog = builder.trader.observations();
@@ -161,7 +161,7 @@ class ControlChecksTest extends CheckFixture {
         assertThat(builder.findViolatedRules()).containsExactly(Rule.BUST_IS_REPORTED);
 
         traderLog.add(traderLog.size() - 2, new Observation.Restarted());
-        assertThat(builder.findViolatedRules()).isEmpty();
+        assertThat(builder.findViolatedRules()).containsExactly(Rule.BUST_IS_REPORTED);
     }
 
     @Test

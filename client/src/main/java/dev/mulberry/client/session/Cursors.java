@@ -1,13 +1,17 @@
 package dev.mulberry.client.session;
 
 import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.FillBust;
 import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.SubscribeReportsEncoder;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A session's three positions in each origin log.
@@ -46,7 +50,19 @@ final class Cursors {
     /** False only if {@link #incompleteEvents} is empty, so that other sessions' reports do not read it. */
     private boolean mayHaveIncompleteEvents;
 
-    Cursors(long startedShardMask, long startTimestamp, long[] positions, List<EventId> incompleteEvents) {
+    private final List<WithheldBust> withheldBusts;
+
+    /** False only if {@link #withheldBusts} is empty, so that a confirmation does not read it. */
+    private boolean mayHaveWithheldBusts;
+
+    Cursors(
+            long startedShardMask,
+            long startTimestamp,
+            long[] positions,
+            List<EventId> incompleteEvents,
+            List<WithheldBust> withheldBusts) {
+        this.withheldBusts = new ArrayList<>(withheldBusts);
+        this.mayHaveWithheldBusts = !withheldBusts.isEmpty();
         this.startTimestamp = startTimestamp;
         this.incompleteEvents = new LinkedHashSet<>(incompleteEvents);
         this.mayHaveIncompleteEvents = !incompleteEvents.isEmpty();
@@ -56,7 +72,12 @@ final class Cursors {
 
     ResumeToken createToken(long coveredShardMask) {
         return new ResumeToken(
-                coveredShardMask, startedShardMask, startTimestamp, positions, List.copyOf(incompleteEvents));
+                coveredShardMask,
+                startedShardMask,
+                startTimestamp,
+                positions,
+                List.copyOf(incompleteEvents),
+                List.copyOf(withheldBusts));
     }
 
     List<Object> listPrefetchedObjects() {
@@ -137,16 +158,50 @@ final class Cursors {
         if (positions[slot] <= position) {
             positions[slot] = LogPosition.START;
         }
+        if (mayHaveWithheldBusts) {
+            withheldBusts.removeIf(withheld -> !withheld.isDue()
+                    && withheld.reportedId().shard() == shard
+                    && withheld.reportedId().origin() == origin
+                    && withheld.reportedId().position() <= position);
+            mayHaveWithheldBusts = !withheldBusts.isEmpty();
+        }
     }
 
-    /** Forgets the positions of a retired incarnation that lie beyond its {@code lastPosition}. */
-    void truncateLog(int shard, int origin, long lastPosition) {
-        incompleteEvents.removeIf(eventId -> eventId.shard() == shard
-                && eventId.origin() == origin
-                && eventId.position() > lastPosition
-                && LogPosition.getIncarnation(eventId.position()) == LogPosition.getIncarnation(lastPosition));
+    void withholdBust(WithheldBust withheld) {
+        withheldBusts.add(withheld);
+        mayHaveWithheldBusts = true;
+        // The venue confirms only fills by itself. The next subscription asks for the confirmation that ends the wait.
+        EventId reportedId = withheld.reportedId();
+        addUnconfirmed(reportedId.shard(), reportedId.origin(), reportedId.position());
+    }
+
+    /** Removes and returns a bust whose reported counterpart is lost. */
+    @Nullable
+    FillBust takeDueBust() {
+        Optional<WithheldBust> due =
+                withheldBusts.stream().filter(WithheldBust::isDue).findFirst();
+        due.ifPresent(withheldBusts::remove);
+        return due.map(WithheldBust::bust).orElse(null);
+    }
+
+    static boolean isLost(EventId eventId, EventId lastSurvivor) {
+        return eventId.shard() == lastSurvivor.shard()
+                && eventId.origin() == lastSurvivor.origin()
+                && eventId.position() > lastSurvivor.position()
+                && LogPosition.getIncarnation(eventId.position())
+                        == LogPosition.getIncarnation(lastSurvivor.position());
+    }
+
+    /** Forgets the positions of a retired incarnation that lie beyond {@code lastSurvivor}. */
+    void truncateLog(EventId lastSurvivor) {
+        incompleteEvents.removeIf(eventId -> isLost(eventId, lastSurvivor));
+        withheldBusts.removeIf(withheld -> isLost(withheld.bust().eventId(), lastSurvivor));
+        withheldBusts.replaceAll(withheld -> isLost(withheld.reportedId(), lastSurvivor)
+                ? new WithheldBust(withheld.bust().eventId(), withheld.bust())
+                : withheld);
+        long lastPosition = lastSurvivor.position();
         for (int kind = 0; kind < KIND_COUNT; kind++) {
-            int slot = getSlot(shard, origin, kind);
+            int slot = getSlot(lastSurvivor.shard(), lastSurvivor.origin(), kind);
             if (LogPosition.getIncarnation(positions[slot]) == LogPosition.getIncarnation(lastPosition)) {
                 positions[slot] = Math.min(positions[slot], lastPosition);
             }

@@ -13,9 +13,7 @@ import dev.mulberry.protocol.LogPosition;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.protocol.StreamPositionsDecoder;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -25,11 +23,8 @@ final class ReportStream {
     private final ConfirmationDecoder confirmation;
     private final StreamPositionsDecoder positions = new StreamPositionsDecoder();
 
-    /**
-     * Each site's bust of a fill. The listener has been told of the first, and the next replaces one that is lost with
-     * its site.
-     */
-    private final Map<EventId, List<FillBust>> bustsByFillId = new LinkedHashMap<>();
+    /** The event of the bust of each fill that this session has reported. */
+    private final Map<EventId, EventId> reportedBustIdsByFillId = new HashMap<>();
 
     private final Cursors cursors;
     private final PendingRequests requests;
@@ -95,11 +90,7 @@ final class ReportStream {
         if (!cursors.isDelivered(id.shard(), id.origin(), id.position())) {
             cursors.completeEvent(id.shard(), id.origin(), id.position());
             cursors.advanceSeen(id.shard(), id.origin(), id.position());
-            List<FillBust> busts = bustsByFillId.computeIfAbsent(bust.fillId(), fillId -> new ArrayList<>(1));
-            busts.add(bust);
-            if (busts.size() == 1) {
-                listener.onFillBusted(bust);
-            }
+            reportBust(bust);
         }
     }
 
@@ -121,24 +112,28 @@ final class ReportStream {
         LogClosedDecoder closed = frame.decode(new LogClosedDecoder());
         confirmThrough(closed.shard(), closed.origin(), closed.lastPosition());
         // Only now: a token from the confirmation must keep the void positions, for which the venue repeats the loss.
-        cursors.truncateLog(closed.shard(), closed.origin(), closed.lastPosition());
         EventId lastSurvivor = new EventId(closed.shard(), closed.origin(), closed.lastPosition());
+        cursors.truncateLog(lastSurvivor);
         listener.onHistoryLost(lastSurvivor);
-        replaceLostBusts(lastSurvivor);
+        reportedBustIdsByFillId.values().removeIf(bustId -> Cursors.isLost(bustId, lastSurvivor));
+        reportDueBusts();
         requests.getRecovery().onLogClosed(lastSurvivor);
     }
 
-    private void replaceLostBusts(EventId lastSurvivor) {
-        for (List<FillBust> busts : bustsByFillId.values()) {
-            FillBust reportedBust = busts.get(0);
-            busts.removeIf(bust -> bust.eventId().shard() == lastSurvivor.shard()
-                    && bust.eventId().origin() == lastSurvivor.origin()
-                    && bust.eventId().position() > lastSurvivor.position());
-            if (!busts.isEmpty() && !busts.get(0).equals(reportedBust)) {
-                listener.onFillBusted(busts.get(0));
-            }
+    /** Reports the withheld busts that replace lost ones. A token can hold such a bust. */
+    void reportDueBusts() {
+        for (FillBust bust = cursors.takeDueBust(); bust != null; bust = cursors.takeDueBust()) {
+            reportBust(bust);
         }
-        bustsByFillId.values().removeIf(List::isEmpty);
+    }
+
+    private void reportBust(FillBust bust) {
+        EventId reportedId = reportedBustIdsByFillId.putIfAbsent(bust.fillId(), bust.eventId());
+        if (reportedId == null) {
+            listener.onFillBusted(bust);
+        } else if (!reportedId.equals(bust.eventId())) {
+            cursors.withholdBust(new WithheldBust(reportedId, bust));
+        }
     }
 
     /** Records the current report and returns whether the listener has yet to see it. */

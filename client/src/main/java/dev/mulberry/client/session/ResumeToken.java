@@ -10,6 +10,7 @@ import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 
 /**
  * Everything a session has received, as one immutable value. Store {@link #toString} together with the reports that it
@@ -23,15 +24,18 @@ public final class ResumeToken {
 
     /** Starts each shard's stream at the first logon, also if the shard is down then. */
     public static final ResumeToken PRESENT =
-            new ResumeToken(UNBOUND, 0, Protocol.NO_TIMESTAMP, new long[Cursors.POSITION_COUNT], List.of());
+            new ResumeToken(UNBOUND, 0, Protocol.NO_TIMESTAMP, new long[Cursors.POSITION_COUNT], List.of(), List.of());
 
     /** Replays the account's whole history first. */
-    public static final ResumeToken BEGINNING =
-            new ResumeToken(UNBOUND, -1L, Protocol.NO_TIMESTAMP, new long[Cursors.POSITION_COUNT], List.of());
+    public static final ResumeToken BEGINNING = new ResumeToken(
+            UNBOUND, -1L, Protocol.NO_TIMESTAMP, new long[Cursors.POSITION_COUNT], List.of(), List.of());
 
     private static final String VERSION_1_PREFIX = "v1.";
     /** Version 2 appends the incomplete events. A token without any keeps version 1, which earlier libraries read. */
     private static final String VERSION_2_PREFIX = "v2.";
+
+    /** Version 3 is the withheld busts, each ended by a dot, and then a token of version 1 or 2. */
+    private static final String VERSION_3_PREFIX = "v3.";
 
     private static final int ENCODED_BYTES = (1 + Cursors.POSITION_COUNT) * Long.BYTES;
     private static final int EVENT_ID_BYTES = 2 + Long.BYTES;
@@ -47,13 +51,16 @@ public final class ResumeToken {
     private final long startTimestamp;
     private final long[] positions;
     private final List<EventId> incompleteEvents;
+    private final List<WithheldBust> withheldBusts;
 
     ResumeToken(
             long coveredShardMask,
             long startedShardMask,
             long startTimestamp,
             long[] positions,
-            List<EventId> incompleteEvents) {
+            List<EventId> incompleteEvents,
+            List<WithheldBust> withheldBusts) {
+        this.withheldBusts = withheldBusts;
         this.startTimestamp = startTimestamp;
         this.coveredShardMask = coveredShardMask;
         this.startedShardMask = startedShardMask;
@@ -63,6 +70,19 @@ public final class ResumeToken {
 
     /** Reads the result of {@link #toString}. */
     public static ResumeToken parse(String text) {
+        if (!text.startsWith(VERSION_3_PREFIX)) {
+            return parseCursors(text, List.of());
+        }
+        List<String> fields = List.of(text.split("\\.", -1));
+        int cursorsIndex = Math.max(1, fields.size() - 2);
+        return parseCursors(
+                String.join(".", fields.subList(cursorsIndex, fields.size())),
+                fields.subList(1, cursorsIndex).stream()
+                        .map(WithheldBust::parseText)
+                        .toList());
+    }
+
+    private static ResumeToken parseCursors(String text, List<WithheldBust> withheldBusts) {
         boolean hasIncompleteEvents = text.startsWith(VERSION_2_PREFIX);
         if (!hasIncompleteEvents && !text.startsWith(VERSION_1_PREFIX)) {
             throw new IllegalArgumentException(
@@ -87,10 +107,11 @@ public final class ResumeToken {
         bytes.position(expectedBytes - eventCount * EVENT_ID_BYTES);
         List<EventId> incompleteEvents = new ArrayList<>();
         while (bytes.hasRemaining()) {
-            incompleteEvents.add(new EventId(bytes.get(), bytes.get(), bytes.getLong()));
+            incompleteEvents.add(WithheldBust.readEventId(bytes));
         }
         long coveredShardMask = parts.length == 1 ? ALL_SHARDS : Long.parseUnsignedLong(parts[1], 16);
-        return new ResumeToken(coveredShardMask, startedShardMask, startTimestamp, positions, incompleteEvents);
+        return new ResumeToken(
+                coveredShardMask, startedShardMask, startTimestamp, positions, incompleteEvents, withheldBusts);
     }
 
     /** Returns one bit for each shard whose stream had started when this token was taken. */
@@ -111,7 +132,12 @@ public final class ResumeToken {
      */
     public ResumeToken withUnstartedShardsReplayed() {
         return new ResumeToken(
-                coveredShardMask, BEGINNING.startedShardMask, Protocol.NO_TIMESTAMP, positions, incompleteEvents);
+                coveredShardMask,
+                BEGINNING.startedShardMask,
+                Protocol.NO_TIMESTAMP,
+                positions,
+                incompleteEvents,
+                withheldBusts);
     }
 
     /**
@@ -155,7 +181,7 @@ public final class ResumeToken {
     }
 
     Cursors createCursors() {
-        return new Cursors(startedShardMask, startTimestamp, positions.clone(), incompleteEvents);
+        return new Cursors(startedShardMask, startTimestamp, positions.clone(), incompleteEvents, withheldBusts);
     }
 
     @Override
@@ -166,11 +192,12 @@ public final class ResumeToken {
         bytes.putLong(startedShardMask).asLongBuffer().put(positions);
         if (hasIncompleteEvents) {
             bytes.position(ENCODED_BYTES).put((byte) incompleteEvents.size());
-            incompleteEvents.forEach(eventId -> bytes.put((byte) eventId.shard())
-                    .put((byte) eventId.origin())
-                    .putLong(eventId.position()));
+            incompleteEvents.forEach(eventId -> WithheldBust.writeEventId(bytes, eventId));
         }
-        return (hasIncompleteEvents ? VERSION_2_PREFIX : VERSION_1_PREFIX)
+        String busts =
+                withheldBusts.stream().map(bust -> bust.encodeText() + ".").collect(Collectors.joining());
+        return (busts.isEmpty() ? "" : VERSION_3_PREFIX + busts)
+                + (hasIncompleteEvents ? VERSION_2_PREFIX : VERSION_1_PREFIX)
                 + Base64.getUrlEncoder().encodeToString(bytes.array())
                 + (coveredShardMask == ALL_SHARDS || coveredShardMask == UNBOUND
                         ? ""

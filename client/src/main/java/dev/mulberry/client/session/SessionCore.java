@@ -452,6 +452,7 @@ public final class SessionCore {
             requests.onConnected(writer, newLogon.getSite(), subscribes, link.getLogonNanos());
             queries.resendQueries(writer, link.getNodeSchemaVersion());
             listener.onConnected(newLogon);
+            reports.reportDueBusts();
         }
 
         private void updatePrefetchedObjects(LogonDetails newLogon, GatewayLink link) {

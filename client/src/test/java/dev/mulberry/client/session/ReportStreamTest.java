@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.Cursor;
+import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.FillBust;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.model.Request;
@@ -27,6 +29,8 @@ class ReportStreamTest extends SessionFixture {
     private String tokenOfLastReport;
     private ResumeToken tokenOfLastConfirmation;
     private ResumeToken tokenOfLastRejection;
+    private ResumeToken tokenOfLastLoss;
+    private FillBust lastBust;
 
     @BeforeEach
     void logOn() {
@@ -240,6 +244,50 @@ class ReportStreamTest extends SessionFixture {
         assertThat(events).filteredOn(event -> !event.startsWith("confirmed")).containsExactly(expected.split(";", -1));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aResumedSessionGetsTheBustThatSurvivesTheReportedOne(boolean diesAfterTheLoss) {
+        sendBust(0, 10);
+        sendBust(1, 20);
+        advanceMillis(1);
+        FillBust expected = lastBust;
+        restartFromToken(core.getResumeToken());
+        site.getActive()
+                .sendMessage(
+                        new LogClosedEncoder(),
+                        closed -> closed.shard((short) FakeSite.SHARD).lastPosition(9));
+        advanceMillis(1);
+        if (diesAfterTheLoss) {
+            events.clear();
+            restartFromToken(tokenOfLastLoss);
+        }
+
+        assertThat(events).endsWith("busted by b0-1-20").containsOnlyOnce("busted by b0-1-20");
+        assertThat(lastBust)
+                .usingRecursiveComparison()
+                .ignoringFields("eventId")
+                .isEqualTo(expected);
+        assertThat(core.getResumeToken().toString()).startsWith("v1.");
+    }
+
+    @Test
+    void aTokenKeepsASecondBustOnlyUntilTheReportedOneIsConfirmed() {
+        sendBust(0, 10);
+        sendBust(1, 20);
+        advanceMillis(1);
+        restartFromToken(core.getResumeToken());
+        assertThat(site.getActive().unconfirmedPositions).containsExactly(10L);
+
+        site.getActive()
+                .sendMessage(
+                        new ConfirmationEncoder(),
+                        confirmation ->
+                                confirmation.shard((short) FakeSite.SHARD).position(10));
+
+        assertEvents("busted by a0-1-10", "closed", "confirmed a0-1-10");
+        assertThat(core.getResumeToken().toString()).startsWith("v1.");
+    }
+
     @Test
     void aStoredTokenContinuesTheStreamInAnotherProcess() {
         site.getActive().sendFill(1, 10);
@@ -284,10 +332,26 @@ class ReportStreamTest extends SessionFixture {
         tokenOfLastRejection = core.getResumeToken();
     }
 
+    @Override
+    public void onHistoryLost(EventId lastSurvivor) {
+        super.onHistoryLost(lastSurvivor);
+        tokenOfLastLoss = core.getResumeToken();
+    }
+
+    @Override
+    public void onFillBusted(FillBust bust) {
+        super.onFillBusted(bust);
+        lastBust = bust;
+    }
+
     private void restartFromTokenOfLastReport() {
         advanceMillis(1);
+        restartFromToken(ResumeToken.parse(tokenOfLastReport));
+    }
+
+    private void restartFromToken(ResumeToken token) {
         core.close();
-        startSession(OPTIONS.withResumeToken(ResumeToken.parse(tokenOfLastReport)));
+        startSession(OPTIONS.withResumeToken(ResumeToken.parse(token.toString())));
     }
 
     private void sendBust(int origin, long position) {
@@ -299,6 +363,11 @@ class ReportStreamTest extends SessionFixture {
                                 .position(position)
                                 .fillOrigin((short) 0)
                                 .fillPosition(1)
+                                .requestId(2)
+                                .price(3)
+                                .quantity(4)
+                                .accountId(5)
+                                .instrumentId(6)
                                 .maker(BooleanType.FALSE)
                                 .side(Side.BUY)
                                 .reason("Wrong price"));
