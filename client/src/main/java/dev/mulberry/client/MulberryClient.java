@@ -90,17 +90,24 @@ public final class MulberryClient implements AutoCloseable {
      * to threads in rotation.
      *
      * @return a future that completes once the session has logged on and its report streams have started, or fails with
-     *     a {@code MulberryException}. It waits for the streams for 2 s at most; see {@link Session#getStreamStart}
+     *     a {@code MulberryException}. It waits for the streams for 2 s at most; see {@link Session#getStreamStart}.
+     *     Cancelling it, or {@code orTimeout}, closes the session. A {@code get} that times out does not
      */
     public CompletableFuture<Session> connect(
             List<InetSocketAddress> siteAddresses, SessionOptions options, SessionListener listener) {
         SessionLoop loop = loops.get(Math.floorMod(sessionCount.getAndIncrement(), loops.size()));
         RequestTracker tracker = new RequestTracker(listener);
         SessionDriver driver = loop.openSession(siteAddresses, options, tracker, listener);
-        return driver.getCore()
+        CompletableFuture<Session> session = driver.getCore()
                 .getStreamStart()
                 .getCompletionOrTimeout()
                 .thenApply(unused -> new Session(driver, tracker, directory).recordStartClockId());
+        var unused = session.exceptionally(failure -> {
+            // The application may have ended the future, and then has no way to close the session.
+            driver.closeSession();
+            return null;
+        });
+        return session;
     }
 
     /**
@@ -137,11 +144,14 @@ public final class MulberryClient implements AutoCloseable {
         return directory;
     }
 
-    /** Closes every session and waits for the threads to end. Must not be called from a listener. */
+    /**
+     * Closes every session, gives the nodes up to 5 s to read their last requests, and waits for the threads to end.
+     * Must not be called from a listener.
+     */
     @Override
     public void close() {
         if (!eventLoopGroup.isShuttingDown()) {
-            loops.forEach(SessionLoop::closeSessions);
+            loops.stream().map(SessionLoop::closeSessions).toList().forEach(CompletableFuture::join);
             eventLoopGroup
                     .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                     .syncUninterruptibly();

@@ -26,7 +26,15 @@ public final class RequestHandle {
     private final CompletableFuture<Outcome> firstAnswer = new CompletableFuture<>();
     private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     private final CompletableFuture<Outcome> confirmation = new CompletableFuture<>();
+    // The application can complete the futures, as by orTimeout, so the state is kept beside them.
+    private @Nullable Outcome firstResult;
     private @Nullable Outcome finalOutcome;
+    private @Nullable MulberryException outcomeFailure;
+    private @Nullable MulberryException confirmationFailure;
+
+    /** The next handle of the same request, which gets the results of this one. */
+    private @Nullable RequestHandle nextCopy;
+
     private @Nullable Report completingReport;
     private long filledQuantity;
     private int unconfirmedFillCount;
@@ -91,8 +99,8 @@ public final class RequestHandle {
                 !isOrder || filledQuantity >= reports.get(reports.size() - 1).filledQuantity();
         if (completingReport != null && hasAllFills) {
             completeOutcome(completingReport.type(), completingReport.reason(), "");
-        } else if (!firstAnswer.isDone()) {
-            firstAnswer.complete(new Outcome(request, report.type(), report.reason(), "", List.copyOf(reports)));
+        } else if (firstResult == null) {
+            completeFirstAnswer(new Outcome(request, report.type(), report.reason(), "", List.copyOf(reports)));
         }
         return finalOutcome != null;
     }
@@ -100,9 +108,19 @@ public final class RequestHandle {
     void completeOutcome(ReportType type, Reason reason, String detail) {
         Outcome result = new Outcome(request, type, reason, detail, List.copyOf(reports));
         finalOutcome = result;
-        firstAnswer.complete(result);
-        outcome.complete(result);
-        completeIfConfirmed();
+        completeFirstAnswer(result);
+    }
+
+    /** Keeps an earlier first answer. */
+    void completeFirstAnswer(Outcome result) {
+        firstResult = firstResult != null ? firstResult : result;
+        publishResults();
+    }
+
+    void addCopy(RequestHandle copy) {
+        copy.nextCopy = nextCopy;
+        nextCopy = copy;
+        publishResults();
     }
 
     void completeRefusal(Reason reason, String detail) {
@@ -126,13 +144,17 @@ public final class RequestHandle {
 
     void onFillConfirmed() {
         unconfirmedFillCount--;
-        completeIfConfirmed();
+        publishResults();
     }
 
     void failOutcome(MulberryException cause) {
-        firstAnswer.completeExceptionally(cause);
-        outcome.completeExceptionally(cause);
-        confirmation.completeExceptionally(cause);
+        outcomeFailure = outcomeFailure != null ? outcomeFailure : cause;
+        failConfirmation(cause);
+    }
+
+    void failConfirmation(MulberryException cause) {
+        confirmationFailure = confirmationFailure != null ? confirmationFailure : cause;
+        publishResults();
     }
 
     private int findInsertionIndex(Report report) {
@@ -143,9 +165,23 @@ public final class RequestHandle {
         return index;
     }
 
-    private void completeIfConfirmed() {
-        if (finalOutcome != null && unconfirmedFillCount == 0) {
-            confirmation.complete(finalOutcome);
+    private void publishResults() {
+        for (RequestHandle handle = this; handle != null; handle = handle.nextCopy) {
+            completeFuture(handle.firstAnswer, firstResult, outcomeFailure);
+            completeFuture(handle.outcome, finalOutcome, outcomeFailure);
+            completeFuture(handle.confirmation, unconfirmedFillCount == 0 ? finalOutcome : null, confirmationFailure);
+        }
+    }
+
+    private static void completeFuture(
+            CompletableFuture<Outcome> future, @Nullable Outcome result, @Nullable MulberryException failure) {
+        if (future.isDone()) {
+            return;
+        }
+        if (result != null) {
+            future.complete(result);
+        } else if (failure != null) {
+            future.completeExceptionally(failure);
         }
     }
 }

@@ -80,10 +80,8 @@ final class RequestTracker implements SessionListener {
         RequestHandle existing = handlesById.get(request.requestId());
         if (existing == null) {
             handlesById.put(request.requestId(), handle);
-        } else if (existing.getRequest().equals(request)) {
-            forwardResult(existing.getFirstAnswer(), handle.getFirstAnswer());
-            forwardResult(existing.getOutcome(), handle.getOutcome());
-            forwardResult(existing.getConfirmation(), handle.getConfirmation());
+        } else if (existing.getRequest().isSameRequest(request)) {
+            existing.addCopy(handle);
         } else {
             handle.completeOutcome(
                     ReportType.REJECTED, Reason.REQUEST_ID_REUSED, "requestId is in use by " + existing.getRequest());
@@ -183,8 +181,7 @@ final class RequestTracker implements SessionListener {
         if (handle != null) {
             String detail =
                     "site " + Protocol.formatSite(site) + " has accepted it, and the session's site has not answered";
-            handle.getFirstAnswer()
-                    .complete(new Outcome(cancel, ReportType.CANCEL_PENDING, Reason.NONE, detail, List.of()));
+            handle.completeFirstAnswer(new Outcome(cancel, ReportType.CANCEL_PENDING, Reason.NONE, detail, List.of()));
         }
         delegate.onCancelRelayed(cancel, site);
     }
@@ -280,9 +277,8 @@ final class RequestTracker implements SessionListener {
 
     private void trackFill(EventId fillId, RequestHandle handle) {
         if (getLogon().siteCount() == 1) {
-            handle.getConfirmation()
-                    .completeExceptionally(
-                            new MulberryException(Reason.UNAVAILABLE, "a cluster of one site confirms no fills"));
+            handle.failConfirmation(
+                    new MulberryException(Reason.UNAVAILABLE, "a cluster of one site confirms no fills"));
             return;
         }
         long logKey = getLogKey(fillId.shard(), fillId.origin());
@@ -296,7 +292,9 @@ final class RequestTracker implements SessionListener {
 
     private @Nullable RequestHandle removeHandle(Request request) {
         RequestHandle handle = handlesById.get(request.requestId());
-        return handle != null && handle.getRequest().equals(request) ? handlesById.remove(request.requestId()) : null;
+        return handle != null && handle.getRequest().isSameRequest(request)
+                ? handlesById.remove(request.requestId())
+                : null;
     }
 
     private static long getLogKey(int shard, int origin) {

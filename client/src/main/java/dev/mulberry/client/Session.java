@@ -157,6 +157,7 @@ public final class Session implements AutoCloseable {
     }
 
     private RequestHandle startResend(Request request, int firstSite) {
+        requestIds.recordReportedId(request.requestId());
         RequestHandle handle = new RequestHandle(request);
         driver.enqueueTask(() -> new Resender(this, driver, tracker).startResend(handle, firstSite));
         return handle;
@@ -184,6 +185,8 @@ public final class Session implements AutoCloseable {
      */
     public void repeatMassCancel(MassCancel massCancel, Duration age) {
         long ageNanos = toAgeNanos(age);
+        // It ends later requests whose ids are just below its own, and its process may have had a faster clock.
+        requestIds.recordReportedId(massCancel.requestId());
         driver.enqueueTask(() -> driver.getCore().repeatMassCancel(massCancel, ageNanos));
     }
 
@@ -452,12 +455,13 @@ public final class Session implements AutoCloseable {
         return logon;
     }
 
-    /** Logs out after the calls already made, without waiting for their answers. */
+    /**
+     * Logs out after the calls already made, without waiting for their answers. They get 5 s to reach the node, and are
+     * not repeated at another.
+     */
     @Override
     public void close() {
-        if (!driver.getExecutor().isShutdown()) {
-            driver.enqueueTask(driver.getCore()::close);
-        }
+        driver.closeSession();
     }
 
     /**

@@ -76,6 +76,13 @@ final class SessionDriver {
         loop.getCalls().enqueueCall(this, task);
     }
 
+    /** Thread-safe. */
+    void closeSession() {
+        if (!getExecutor().isShutdown()) {
+            enqueueTask(core::logOut);
+        }
+    }
+
     void setTimerIndex(int timerIndex) {
         this.timerIndex = timerIndex;
     }
@@ -120,7 +127,7 @@ final class SessionDriver {
         if (timerIndex == SessionTimers.NO_INDEX) {
             return;
         }
-        if (core.isClosed()) {
+        if (core.isFinished()) {
             loop.getTimers().removeSession(timerIndex);
         } else {
             loop.getTimers().setDeadline(timerIndex, deadlineNanos);

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -32,6 +33,7 @@ final class SessionLoop {
     private final Map<InetSocketAddress, HandshakeLimiter> limitersByAddress = new HashMap<>();
     private final SessionCodecs codecs = new SessionCodecs();
     private final Map<List<InetSocketAddress>, Integer> lastHomeIndexes = new ConcurrentHashMap<>();
+    private int closingConnectionCount;
 
     SessionLoop(EventLoop eventLoop, Bootstrap template, SslContext sslContext, RevokedNodeKeys revokedKeys) {
         this.eventLoop = (SingleThreadIoEventLoop) eventLoop;
@@ -113,12 +115,37 @@ final class SessionLoop {
         eventLoop.execute(new PollingTask(eventLoop, interval.toNanos(), poller));
     }
 
-    /** Runs the calls already queued, and then closes the sessions. */
-    void closeSessions() {
-        Runnable closeAll = () -> {
+    /** Counts the connections that wait for their node to read a logout. */
+    void addClosingConnections(int delta) {
+        closingConnectionCount += delta;
+    }
+
+    /**
+     * Runs the calls already queued, and then closes the sessions. The future completes once their last requests have
+     * been read, or have timed out.
+     */
+    CompletableFuture<Void> closeSessions() {
+        CompletableFuture<Void> completion = new CompletableFuture<>();
+        eventLoop.execute(() -> closeSessions(completion));
+        return completion;
+    }
+
+    private void closeSessions(CompletableFuture<Void> completion) {
+        try {
             calls.drainCalls();
-            timers.listSessions().forEach(driver -> driver.getCore().close());
-        };
-        eventLoop.submit(closeAll).syncUninterruptibly();
+            List<SessionDriver> drivers = timers.listSessions();
+            for (SessionDriver driver : drivers) {
+                driver.getCore().logOut();
+                driver.pollCore();
+            }
+            if (closingConnectionCount == 0
+                    && drivers.stream().allMatch(driver -> driver.getCore().isFinished())) {
+                completion.complete(null);
+            } else {
+                var unused = eventLoop.schedule(() -> closeSessions(completion), TICK_MILLIS, TimeUnit.MILLISECONDS);
+            }
+        } catch (RuntimeException e) {
+            completion.completeExceptionally(e);
+        }
     }
 }

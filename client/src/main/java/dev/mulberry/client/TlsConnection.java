@@ -2,6 +2,7 @@ package dev.mulberry.client;
 
 import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.session.Connector;
+import dev.mulberry.client.session.SessionCore;
 import dev.mulberry.protocol.KeyRevocation;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.transport.HandshakeHandler;
@@ -22,6 +23,8 @@ import java.net.InetSocketAddress;
 import java.nio.channels.ClosedChannelException;
 import java.security.cert.CertificateException;
 import java.util.Objects;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLSession;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +45,7 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Connec
     private Runnable attemptRemover = () -> {};
     private @Nullable Channel channel;
     private @Nullable TlsStream stream;
+    private @Nullable Future<?> closeTimer;
 
     TlsConnection(
             InetSocketAddress address,
@@ -89,9 +93,21 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Connec
         Objects.requireNonNull(stream).writeBytes(buffer, offset, length);
     }
 
+    /** A close would drop the queued output, and unread input would reset the connection before the node has read. */
+    @Override
+    public void closeAfterPeer() {
+        driver.getLoop().addClosingConnections(1);
+        closeTimer = eventLoop.schedule(this::close, SessionCore.LOGOUT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
     @Override
     public void close() {
         endAttempt();
+        if (closeTimer != null) {
+            closeTimer.cancel(/* mayInterruptIfRunning= */ false);
+            closeTimer = null;
+            driver.getLoop().addClosingConnections(-1);
+        }
         if (stream != null) {
             stream.close();
         } else if (channel != null && channel.isOpen()) {
@@ -188,6 +204,9 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Connec
         if (!eventLoop.isShuttingDown()) {
             eventLoop.execute(() -> {
                 endAttempt();
+                if (closeTimer != null) {
+                    close();
+                }
                 listener.onClosed(describeFailure(cause));
                 driver.pollCore();
             });

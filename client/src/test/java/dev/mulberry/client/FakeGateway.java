@@ -7,6 +7,7 @@ import dev.mulberry.protocol.KeyRevocation;
 import dev.mulberry.protocol.KeyRevokedEncoder;
 import dev.mulberry.protocol.LogonAcceptedEncoder;
 import dev.mulberry.protocol.LogonDecoder;
+import dev.mulberry.protocol.LogoutDecoder;
 import dev.mulberry.protocol.OrderDecoder;
 import dev.mulberry.protocol.RequestIdQueryDecoder;
 import dev.mulberry.protocol.RequestIdStatusEncoder;
@@ -34,6 +35,7 @@ final class FakeGateway implements AutoCloseable {
     private final ServerSocket serverSocket;
     private final BiConsumer<OrderDecoder, FrameWriter> orderScript;
     private final AtomicInteger logonCount = new AtomicInteger();
+    private boolean isLoggedOut;
 
     FakeGateway(X509Bundle certificate, BiConsumer<OrderDecoder, FrameWriter> orderScript) throws Exception {
         SSLContext context = SSLContext.getInstance("TLSv1.3");
@@ -64,7 +66,7 @@ final class FakeGateway implements AutoCloseable {
             FrameWriter writer = new FrameWriter();
             InputStream input = socket.getInputStream();
             byte[] bytes = new byte[4096];
-            for (int length = input.read(bytes); length > 0; length = input.read(bytes)) {
+            for (int length = input.read(bytes); length > 0; length = isLoggedOut ? 0 : input.read(bytes)) {
                 reader.read(new UnsafeBuffer(bytes), 0, length, frame -> answerFrame(frame, writer));
                 socket.getOutputStream().write(writer.getBuffer().byteArray(), 0, writer.getLength());
                 writer.clear();
@@ -92,6 +94,8 @@ final class FakeGateway implements AutoCloseable {
         } else if (frame.getTemplateId() == RequestIdQueryDecoder.TEMPLATE_ID) {
             long queryId = frame.decode(new RequestIdQueryDecoder()).queryId();
             writer.endFrame(writer.beginFrame(new RequestIdStatusEncoder()).queryId(queryId));
+        } else if (frame.getTemplateId() == LogoutDecoder.TEMPLATE_ID) {
+            isLoggedOut = true;
         } else if (frame.getTemplateId() == OrderDecoder.TEMPLATE_ID) {
             orderScript.accept(frame.decode(new OrderDecoder()), writer);
         }

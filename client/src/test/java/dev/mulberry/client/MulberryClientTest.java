@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Report;
 import dev.mulberry.client.session.SessionListener;
@@ -14,6 +15,7 @@ import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.LogClosedEncoder;
 import dev.mulberry.protocol.ReportType;
 import io.netty.pkitesting.X509Bundle;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -139,6 +141,52 @@ class MulberryClientTest extends ClientFixture {
                 .forEach(CompletableFuture::join);
 
         assertThat(calls).containsExactly("onConfirmed", "future 1", "onHistoryLost", "future 2");
+    }
+
+    @Test
+    void cancellingAConnectClosesItsSession() throws Exception {
+        CompletableFuture<Void> closure = new CompletableFuture<>();
+        SessionListener listener = new SessionListener() {
+            @Override
+            public void onClosed(MulberryException cause) {
+                closure.complete(null);
+            }
+        };
+        // The gateway serves only this first connection, so the second cannot log on.
+        connect(SessionListener.NONE, (order, writer) -> {});
+
+        client.connect(
+                        gateway.getAddresses(),
+                        SessionOptions.of("trader-1", "secret").withConnectTimeout(Duration.ofHours(1)),
+                        listener)
+                .cancel(/* mayInterruptIfRunning= */ false);
+
+        closure.get();
+    }
+
+    @Test
+    void theNodeGetsEveryRequestThatPrecedesAClose() throws Exception {
+        int orderCount = 20_000;
+        CompletableFuture<Void> closure = new CompletableFuture<>();
+        CompletableFuture<Void> lastOrderArrival = new CompletableFuture<>();
+        SessionListener listener = new SessionListener() {
+            @Override
+            public void onClosed(MulberryException cause) {
+                closure.complete(null);
+            }
+        };
+        Session session = connect(listener, (order, writer) -> {
+            closure.join();
+            writeReport(writer, order.requestId(), order.requestId(), ReportType.FILL, true);
+            if (order.requestId() == orderCount) {
+                lastOrderArrival.complete(null);
+            }
+        });
+
+        LongStream.rangeClosed(1, orderCount).forEach(requestId -> session.send(Order.buy(requestId, BOND, 100, 5)));
+        session.close();
+
+        lastOrderArrival.get();
     }
 
     @Test

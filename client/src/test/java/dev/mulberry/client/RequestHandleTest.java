@@ -12,6 +12,7 @@ import dev.mulberry.client.model.Request;
 import dev.mulberry.client.session.MovePolicy;
 import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.protocol.BooleanType;
+import dev.mulberry.protocol.ClientReference;
 import dev.mulberry.protocol.ConfirmationEncoder;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.MassCancelAcceptedEncoder;
@@ -128,6 +129,20 @@ class RequestHandleTest extends ClientFixture {
         session.send(Order.buy(2, BOND, 100, 15));
 
         assertThatThrownBy(() -> awaitOutcome(resend)).hasMessageContaining("OUTCOME_UNKNOWN");
+    }
+
+    @Test
+    void aResendWithAnotherClientReferenceGetsTheOutcomeThatTheFirstHandleGaveUpOn() throws Exception {
+        Session session = connect(SessionListener.NONE, (order, writer) -> {
+            if (order.requestId() == 2) {
+                writeReport(writer, 1, 1, ReportType.FILL, true);
+            }
+        });
+        session.submit(ORDER).getOutcome().cancel(/* mayInterruptIfRunning= */ false);
+        RequestHandle resend = session.resend(ORDER.withClientReference(ClientReference.ofOrderId("retry")));
+        session.send(Order.buy(2, BOND, 100, 15));
+
+        assertThat(awaitOutcome(resend).type()).isEqualTo(ReportType.FILL);
     }
 
     @ParameterizedTest

@@ -10,17 +10,16 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * A future that records whether its last reader left without the batch. A {@code get} that times out does not complete
  * a future, so the batch can still arrive in it.
  */
-final class BatchFuture extends CompletableFuture<HistoryBatch> {
+public final class BatchFuture<T> extends CompletableFuture<T> {
     private final AtomicBoolean abandoned = new AtomicBoolean();
 
     /** Returns true, once for each timeout, if the future has or will have a batch that nobody reads. */
-    boolean tryReclaim() {
+    public boolean tryReclaim() {
         return abandoned.getAndSet(false) && !isCompletedExceptionally();
     }
 
     @Override
-    public HistoryBatch get(long timeout, TimeUnit unit)
-            throws InterruptedException, ExecutionException, TimeoutException {
+    public T get(long timeout, TimeUnit unit) throws InterruptedException, ExecutionException, TimeoutException {
         abandoned.set(false);
         try {
             return super.get(timeout, unit);
@@ -31,7 +30,7 @@ final class BatchFuture extends CompletableFuture<HistoryBatch> {
     }
 
     @Override
-    public HistoryBatch get() throws InterruptedException, ExecutionException {
+    public T get() throws InterruptedException, ExecutionException {
         abandoned.set(false);
         try {
             return super.get();
@@ -42,18 +41,18 @@ final class BatchFuture extends CompletableFuture<HistoryBatch> {
     }
 
     @Override
-    public HistoryBatch join() {
+    public T join() {
         abandoned.set(false);
         return super.join();
     }
 
     @Override
-    public HistoryBatch getNow(HistoryBatch valueIfAbsent) {
+    public T getNow(T valueIfAbsent) {
         return isDone() ? join() : valueIfAbsent;
     }
 
     /** Overrides the method of Java 19 and later. */
-    public HistoryBatch resultNow() {
+    public T resultNow() {
         if (!isDone() || isCompletedExceptionally()) {
             throw new IllegalStateException("the future has not completed with a batch");
         }

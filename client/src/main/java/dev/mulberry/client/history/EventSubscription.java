@@ -36,7 +36,7 @@ public final class EventSubscription implements AutoCloseable {
     private final EventFilter filter;
     private EventToken token;
     private boolean closed;
-    private volatile @Nullable BatchFuture lastBatch;
+    private volatile @Nullable BatchFuture<HistoryBatch> lastBatch;
 
     private EventSubscription(HistorySource source, EventToken start, EventFilter filter) {
         this.source = source;
@@ -61,11 +61,11 @@ public final class EventSubscription implements AutoCloseable {
      * future again.
      */
     public CompletableFuture<HistoryBatch> nextBatch() {
-        BatchFuture previous = lastBatch;
+        BatchFuture<HistoryBatch> previous = lastBatch;
         if (previous != null && previous.tryReclaim()) {
             return previous;
         }
-        BatchFuture batch = new BatchFuture();
+        BatchFuture<HistoryBatch> batch = new BatchFuture<>();
         lastBatch = batch;
         source.scheduleTask(Duration.ZERO, () -> {
             requests.removeIf(CompletableFuture::isDone);

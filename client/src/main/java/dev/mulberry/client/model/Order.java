@@ -7,6 +7,7 @@ import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
 import java.time.Duration;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A trader's limit order. {@link #buy} and {@link #sell} create an IOC order with the default quota wait and price
@@ -183,5 +184,10 @@ public record Order(
                 newProtectionBps,
                 replacedTimestamp,
                 clientReference);
+    }
+
+    @Override
+    public boolean isSameRequest(@Nullable Request other) {
+        return other instanceof Order copy && equals(copy.withClientReference(clientReference));
     }
 }

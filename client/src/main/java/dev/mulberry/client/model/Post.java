@@ -5,6 +5,7 @@ import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.Side;
 import java.time.Duration;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A dealer's firm offer or bid. Its {@code requestId} names the posting from then on.
@@ -119,5 +120,10 @@ public record Post(
                 suspendAfterSilenceMillis,
                 replacedRequestId,
                 newClientReference);
+    }
+
+    @Override
+    public boolean isSameRequest(@Nullable Request other) {
+        return other instanceof Post copy && equals(copy.withClientReference(clientReference));
     }
 }

@@ -23,6 +23,11 @@ public sealed interface Request permits Post, Amend, Order, Cancel, MassCancel {
         return instrument == null || instrument.id() == instrumentId;
     }
 
+    /** Returns whether the venue takes {@code other} for a repeat of this request. It ignores a client reference. */
+    default boolean isSameRequest(@Nullable Request other) {
+        return equals(other);
+    }
+
     /** Returns whether any site may execute this request. Every other request belongs to the site it first went to. */
     default boolean isCancel() {
         return this instanceof Cancel || this instanceof MassCancel;

@@ -1,5 +1,6 @@
 package dev.mulberry.client.report;
 
+import dev.mulberry.client.history.BatchFuture;
 import dev.mulberry.client.history.EventToken;
 import dev.mulberry.client.history.HistorySource;
 import dev.mulberry.client.model.Cursor;
@@ -36,6 +37,11 @@ public final class TradeReader {
 
     private final List<LogReader> emptyLogs = new ArrayList<>();
 
+    /** The application can end {@link #lastBatch}, but not the read that completes it. */
+    private CompletableFuture<List<Trade>> lastRead = CompletableFuture.completedFuture(List.of());
+
+    private BatchFuture<List<Trade>> lastBatch = new BatchFuture<>();
+
     TradeReader(
             HistorySource source,
             TradeSelection selection,
@@ -44,6 +50,7 @@ public final class TradeReader {
             long completeThroughTimestamp,
             List<Integer> unreachableSites,
             boolean bustsAsRows) {
+        lastBatch.complete(List.of());
         this.bustsAsRows = bustsAsRows;
         this.source = source;
         this.selection = selection;
@@ -97,10 +104,23 @@ public final class TradeReader {
                 bustsAsRows);
     }
 
-    /** Returns a future for the next trades, which are none only at the end of the range. */
+    /**
+     * Returns a future for the next trades, which are none only at the end of the range. After a timeout, an interrupt
+     * or a cancellation of the previous one, they are the trades that it would have had.
+     */
     public CompletableFuture<List<Trade>> nextBatch() {
-        CompletableFuture<List<Trade>> batch = new CompletableFuture<>();
-        fillBatch(batch);
+        if (lastBatch.tryReclaim()) {
+            return lastBatch;
+        }
+        boolean wasDelivered = lastBatch.isDone() && !lastBatch.isCompletedExceptionally();
+        if (wasDelivered || lastRead.isCompletedExceptionally()) {
+            lastRead = new CompletableFuture<>();
+            fillBatch(lastRead);
+        }
+        BatchFuture<List<Trade>> batch = new BatchFuture<>();
+        var unused = lastRead.handle(
+                (trades, failure) -> failure == null ? batch.complete(trades) : batch.completeExceptionally(failure));
+        lastBatch = batch;
         return batch;
     }
 

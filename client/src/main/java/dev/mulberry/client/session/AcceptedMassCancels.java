@@ -17,7 +17,7 @@ final class AcceptedMassCancels {
     /** A shard distinguishes no more than this many mass cancels of one scope. */
     private static final int MAX_COUNT_PER_SCOPE = 8;
 
-    record Acceptance(MassCancel massCancel, long senderId) {
+    record Acceptance(MassCancel massCancel, long senderId, boolean isForeign) {
         boolean supersedes(Acceptance other) {
             return senderId != Protocol.NO_SENDER_ID
                     && senderId == other.senderId
@@ -27,8 +27,8 @@ final class AcceptedMassCancels {
 
     private final Map<Optional<Instrument>, List<Acceptance>> acceptancesByScope = new LinkedHashMap<>();
 
-    void addMassCancel(MassCancel massCancel, long senderId) {
-        Acceptance added = new Acceptance(massCancel, senderId);
+    void addAcceptance(Acceptance added) {
+        MassCancel massCancel = added.massCancel;
         List<Acceptance> acceptances = acceptancesByScope.computeIfAbsent(
                 Optional.ofNullable(massCancel.instrument()), unused -> new ArrayList<>());
         if (acceptances.stream().anyMatch(known -> known.massCancel.equals(massCancel) || known.supersedes(added))) {

@@ -33,6 +33,11 @@ public interface Connector {
         default void recordRevocation(KeyRevocation revocation) {}
 
         void close();
+
+        /** Closes once the node has read all output and closed its end. By default, {@link #close} loses no output. */
+        default void closeAfterPeer() {
+            close();
+        }
     }
 
     /** The events of one connection. Events that follow {@link Connection#close} are ignored. */

@@ -224,12 +224,16 @@ final class GatewayLink implements Connector.Listener, FrameReader.Handler {
     }
 
     /** Tells the node that the application ended the session, and closes the connection. */
-    void logOut() {
-        if (logon != null) {
+    void logOut(boolean hasUnansweredRequests) {
+        if (logon != null && !closed) {
             FrameWriter writer = getWriter();
             writer.endFrame(
                     writer.beginFrame(new LogoutEncoder()).reason(Reason.NONE).detail(""));
             flushFrames(nanoClock.getAsLong());
+            if (hasUnansweredRequests) {
+                closed = true;
+                connection.closeAfterPeer();
+            }
         }
         close();
     }

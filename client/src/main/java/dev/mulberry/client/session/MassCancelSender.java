@@ -27,6 +27,9 @@ final class MassCancelSender {
     static final class Copies {
         final long senderId;
 
+        /** Whether the application has said that another session may have created the mass cancel. */
+        final boolean isForeign;
+
         /** The last copy was not marked as a resend, so it is refused if a relayed copy overtakes it. */
         private boolean sentAsFirstCopy;
 
@@ -36,7 +39,8 @@ final class MassCancelSender {
         /** The names of the last copy. */
         private SentNames.Batch names = new SentNames.Batch();
 
-        Copies(long senderId) {
+        Copies(long senderId, boolean isForeign) {
+            this.isForeign = isForeign;
             this.senderId = senderId;
         }
 
@@ -112,19 +116,21 @@ final class MassCancelSender {
     /** Records the acceptance of a mass cancel in an earlier session, and returns its repeat. */
     PendingRequest addEarlierAcceptance(MassCancel massCancel) {
         highestMassCancelId = Math.max(highestMassCancelId, massCancel.requestId());
-        accepted.addMassCancel(massCancel, Protocol.NO_SENDER_ID);
-        return createRepeat(new Acceptance(massCancel, findAcceptedSenderId(massCancel)), IdSource.RESENT);
+        accepted.addAcceptance(new Acceptance(massCancel, Protocol.NO_SENDER_ID, /* isForeign= */ true));
+        return createRepeat(
+                new Acceptance(massCancel, findAcceptedSenderId(massCancel), /* isForeign= */ true), IdSource.RESENT);
     }
 
     /** Records that any site has accepted {@code massCancel}. */
     void addAcceptance(PendingRequest massCancel) {
-        accepted.addMassCancel((MassCancel) massCancel.request, getCopies(massCancel).senderId);
+        Copies copies = getCopies(massCancel);
+        accepted.addAcceptance(new Acceptance((MassCancel) massCancel.request, copies.senderId, copies.isForeign));
     }
 
     /** Records that the session's site has accepted {@code massCancel}, and so has applied its names. */
     void onAccepted(PendingRequest massCancel) {
-        uncertainRequests.onMassCancelAccepted(massCancel.request);
-        resentRequests.onMassCancelAccepted(massCancel.request);
+        uncertainRequests.onMassCancelAccepted(massCancel);
+        resentRequests.onMassCancelAccepted(massCancel);
         sentNames.limitSize(getTargetCount());
     }
 
@@ -193,7 +199,7 @@ final class MassCancelSender {
     void writeEarlyNames(List<PendingRequest> massCancels, FrameWriter writer) {
         SentNames earlyNames = new SentNames();
         SentNames.Batch batch = new SentNames.Batch();
-        massCancels.forEach(pending -> uncertainRequests.writeWithdrawals(pending.request, earlyNames, batch, writer));
+        massCancels.forEach(pending -> uncertainRequests.writeWithdrawals(pending, earlyNames, batch, writer));
     }
 
     /** Writes a copy of {@code massCancel}, which overtakes {@code heldRequests}. */
@@ -201,11 +207,11 @@ final class MassCancelSender {
         heldRequests.forEach(held -> uncertainRequests.addRequest(held.request));
         Copies copies = getCopies(massCancel);
         copies.names = new SentNames.Batch();
-        uncertainRequests.writeWithdrawals(massCancel.request, sentNames, copies.names, writer);
+        uncertainRequests.writeWithdrawals(massCancel, sentNames, copies.names, writer);
         if (massCancel.idSource == IdSource.RESENT) {
             resentRequests
                     .selectEarlierRequests(massCancel.request)
-                    .writeWithdrawals(massCancel.request, sentNames, copies.names, writer);
+                    .writeWithdrawals(massCancel, sentNames, copies.names, writer);
         }
         long ageMillis = chooseAgeMillis(massCancel);
         copies.sentAsFirstCopy = ageMillis == FIRST_COPY;
@@ -231,7 +237,7 @@ final class MassCancelSender {
 
     private static PendingRequest createRepeat(Acceptance acceptance, IdSource idSource) {
         PendingRequest repeat = PendingRequest.ofAcceptedCancel(acceptance.massCancel(), idSource);
-        repeat.massCancelCopies = new Copies(acceptance.senderId());
+        repeat.massCancelCopies = new Copies(acceptance.senderId(), acceptance.isForeign());
         return repeat;
     }
 }

@@ -19,11 +19,14 @@ import org.jspecify.annotations.Nullable;
 final class OffRouteCancels implements SessionListener {
     private final Map<Long, Cancel> openCancelsById = new HashMap<>();
     private final BiFunction<Connector, SessionListener, SessionCore> sessionFactory;
-    private final SessionListener listener;
+    private SessionListener listener;
 
     private Connector connector;
     private List<List<InetSocketAddress>> otherSites = List.of();
     private @Nullable SessionCore session;
+
+    /** The time until which the second session may outlast the first. */
+    private long detachedDeadlineNanos = Long.MAX_VALUE;
 
     OffRouteCancels(
             Connector connector,
@@ -62,16 +65,41 @@ final class OffRouteCancels implements SessionListener {
     }
 
     /** Returns the next deadline. */
-    long poll() {
-        if (openCancelsById.isEmpty()) {
-            close();
+    long poll(long nowNanos) {
+        boolean hasEnded = session != null
+                && isDetached()
+                && (session.hasLoggedOn() || session.isClosed() || nowNanos >= detachedDeadlineNanos);
+        if (hasEnded || openCancelsById.isEmpty()) {
+            closeSession();
         }
-        return session == null || session.isClosed() ? Long.MAX_VALUE : session.poll();
+        return session == null || session.isClosed() ? Long.MAX_VALUE : Math.min(session.poll(), detachedDeadlineNanos);
+    }
+
+    /** Reports the cancels as unknown, and lets a second session that has yet to log on send them. */
+    void detachSession(long deadlineNanos) {
+        if (session != null && !session.hasLoggedOn() && !session.isClosed()) {
+            SessionListener formerListener = listener;
+            listener = SessionListener.NONE;
+            detachedDeadlineNanos = deadlineNanos;
+            List.copyOf(openCancelsById.values())
+                    .forEach(cancel ->
+                            formerListener.onRejected(cancel, Reason.OUTCOME_UNKNOWN, "the session is closed"));
+        }
     }
 
     void close() {
+        if (!isDetached()) {
+            closeSession();
+        }
+    }
+
+    private boolean isDetached() {
+        return detachedDeadlineNanos != Long.MAX_VALUE;
+    }
+
+    private void closeSession() {
         if (session != null) {
-            session.close();
+            session.logOut();
             session = null;
         }
     }

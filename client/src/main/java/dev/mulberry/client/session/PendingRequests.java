@@ -163,7 +163,8 @@ final class PendingRequests {
         pending.mayHaveRun = existing != null;
         tags.assignTag(pending);
         if (request instanceof MassCancel massCancel) {
-            pending.massCancelCopies = new MassCancelSender.Copies(massCancels.chooseSenderId(massCancel));
+            pending.massCancelCopies =
+                    new MassCancelSender.Copies(massCancels.chooseSenderId(massCancel), /* isForeign= */ isResend);
         }
         // A refusal in an earlier session of this process makes an id new again.
         if (idSource == IdSource.RESENT
@@ -180,13 +181,13 @@ final class PendingRequests {
 
     boolean isPending(Request request) {
         PendingRequest pending = table.findRequest(request.requestId());
-        return request.equals(pending != null ? pending.request : refusals.findRequest(request.requestId()));
+        return request.isSameRequest(pending != null ? pending.request : refusals.findRequest(request.requestId()));
     }
 
     /** Records that any process may have sent {@code request}, if this session has yet to report its end. */
     void markAsResend(Request request) {
         PendingRequest pending = table.findRequest(request.requestId());
-        if (pending != null && pending.request.equals(request)) {
+        if (pending != null && pending.request.isSameRequest(request)) {
             pending.mayHaveRun = true;
         }
         refusals.markAsResend(request);
@@ -210,7 +211,8 @@ final class PendingRequests {
             copy.mayHaveRun = true;
             if (cancel instanceof MassCancel) {
                 source.massCancels.onRelayed(original, sourceRequests);
-                copy.massCancelCopies = new MassCancelSender.Copies(MassCancelSender.getCopies(original).senderId);
+                MassCancelSender.Copies originalCopies = MassCancelSender.getCopies(original);
+                copy.massCancelCopies = new MassCancelSender.Copies(originalCopies.senderId, originalCopies.isForeign);
             }
             startRequest(copy, writer);
         }
@@ -351,7 +353,7 @@ final class PendingRequests {
         Request openRequest = existing != null
                 ? existing.request
                 : hasRecoveryState ? refusals.findRequest(request.requestId()) : null;
-        if (openRequest != null && !openRequest.equals(request)) {
+        if (openRequest != null && !openRequest.isSameRequest(request)) {
             listener.onRejected(request, Reason.REQUEST_ID_REUSED, "requestId is in use by " + openRequest);
             return false;
         }

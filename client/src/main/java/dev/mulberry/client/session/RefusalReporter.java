@@ -55,7 +55,7 @@ final class RefusalReporter {
 
     /** Makes the refusal of {@code request} unknown, if it is being verified. */
     void markAsResend(Request request) {
-        if (request.equals(verifier.findRequest(request.requestId()))) {
+        if (request.isSameRequest(verifier.findRequest(request.requestId()))) {
             resentIds.add(request.requestId());
         }
     }

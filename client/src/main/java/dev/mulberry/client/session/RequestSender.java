@@ -128,7 +128,7 @@ final class RequestSender {
     }
 
     /** No stream starts at a node without a leader. Such a node sends the session of a waiting cancel elsewhere. */
-    private void sendHeldCancels(@Nullable FrameWriter writer) {
+    void sendHeldCancels(@Nullable FrameWriter writer) {
         for (PendingRequest pending : heldRequests) {
             if (writer != null && pending.request.isCancel() && pending.copyState == CopyState.UNSENT) {
                 writeCopy(pending, writer);

@@ -58,6 +58,8 @@ import org.jspecify.annotations.Nullable;
  * connection.
  */
 public final class SessionCore {
+    public static final Duration LOGOUT_TIMEOUT = Duration.ofSeconds(5);
+
     private static final String CLOSED_DETAIL = "the session is closed";
 
     private final SessionOptions options;
@@ -275,7 +277,7 @@ public final class SessionCore {
         if (closed) {
             return;
         }
-        links.close(/* logOut= */ false);
+        links.close();
         links = new SiteLinks(connector, options, codecs, nanoClock, referenceClock, random, new LinkHandler());
         if (policy == MovePolicy.ACCEPT_OLDER_STATE) {
             cursors.clearSeen();
@@ -342,10 +344,30 @@ public final class SessionCore {
         }
         deadlineNanos = Math.min(deadlineNanos, links.poll(nowNanos, answerExpected));
         if (pollsCancels) {
-            deadlineNanos = Math.min(deadlineNanos, Math.min(cancelRelay.poll(nowNanos), offRouteCancels.poll()));
+            deadlineNanos =
+                    Math.min(deadlineNanos, Math.min(cancelRelay.poll(nowNanos), offRouteCancels.poll(nowNanos)));
             pollsCancels = !cancelRelay.isIdle() || !offRouteCancels.isIdle();
         }
         return logon == null && !closed ? Math.min(deadlineNanos, connectDeadlineNanos) : deadlineNanos;
+    }
+
+    /** Returns whether the session is closed and needs no more polls. */
+    public boolean isFinished() {
+        return closed && offRouteCancels.isIdle();
+    }
+
+    /** Like {@link #close}, but the requests so far have {@link #LOGOUT_TIMEOUT} to reach the node. */
+    public void logOut() {
+        if (!closed) {
+            requests.getSender().sendHeldCancels(links.getWriter());
+            links.logOut(/* hasUnansweredRequests= */ !requests.isEmpty());
+            offRouteCancels.detachSession(nanoClock.getAsLong() + LOGOUT_TIMEOUT.toNanos());
+            close();
+        }
+    }
+
+    boolean hasLoggedOn() {
+        return logon != null;
     }
 
     /** Logs out. Requests that were sent and not answered end as {@code OUTCOME_UNKNOWN}. */
@@ -411,7 +433,11 @@ public final class SessionCore {
     private void closeSession(@Nullable MulberryException cause) {
         if (!closed) {
             closed = true;
-            links.close(/* logOut= */ cause == null);
+            if (cause == null) {
+                links.logOut(/* hasUnansweredRequests= */ false);
+            } else {
+                links.close();
+            }
             cancelRelay.close();
             offRouteCancels.close();
             requests.getRecovery().abandonAllRequests(CLOSED_DETAIL);

@@ -190,14 +190,19 @@ final class SiteLinks implements GatewayLink.Owner {
         return Math.min(deadlineNanos, failOverIfSilent(polledPrimary, nowNanos));
     }
 
-    /** Closes both links. With {@code logOut}, the node learns that the session ended on purpose. */
-    void close(boolean logOut) {
+    /** Closes both links, and tells the node that the session ended on purpose. */
+    void logOut(boolean hasUnansweredRequests) {
+        if (primary != null) {
+            primary.logOut(hasUnansweredRequests);
+        }
+        close();
+    }
+
+    void close() {
         closed = true;
         maintenanceDueNanos = Long.MIN_VALUE;
         active = false;
-        if (primary != null && logOut) {
-            primary.logOut();
-        } else if (primary != null) {
+        if (primary != null) {
             primary.close();
         }
         closeSpare();

@@ -149,9 +149,10 @@ final class UncertainRequests {
      * Writes the frames that precede a copy of {@code massCancel}. That copy can reach another site ahead of these
      * names, so only the end of a named request settles it.
      */
-    void writeWithdrawals(Request massCancel, SentNames names, SentNames.Batch batch, FrameWriter writer) {
+    void writeWithdrawals(PendingRequest pending, SentNames names, SentNames.Batch batch, FrameWriter writer) {
+        Request massCancel = pending.request;
         targetsById.headMap(massCancel.requestId()).replaceAll((requestId, target) -> {
-            if (!massCancel.coversInstrument(target.getInstrumentId())) {
+            if (!isCovered(target, pending)) {
                 return target;
             }
             names.writeName(
@@ -164,11 +165,17 @@ final class UncertainRequests {
      * A request of another site stays until its cancel is final, because a repeat of the mass cancel may reach that
      * site first.
      */
-    void onMassCancelAccepted(Request massCancel) {
+    void onMassCancelAccepted(PendingRequest massCancel) {
         targetsById
-                .headMap(massCancel.requestId())
+                .headMap(massCancel.getId())
                 .values()
-                .removeIf(target ->
-                        !target.mayBeAtAnotherSite() && massCancel.coversInstrument(target.getInstrumentId()));
+                .removeIf(target -> !target.mayBeAtAnotherSite() && isCovered(target, massCancel));
+    }
+
+    /** A lower id than that of another process's mass cancel can be a later one, of another sequence. */
+    private static boolean isCovered(Target target, PendingRequest massCancel) {
+        return massCancel.request.coversInstrument(target.getInstrumentId())
+                && (!MassCancelSender.getCopies(massCancel).isForeign
+                        || RequestIdOrder.isEarlier(target.request().requestId(), massCancel.getId()));
     }
 }

@@ -34,6 +34,21 @@ class CancelAdmissionTest extends SessionFixture {
     }
 
     @Test
+    void cancelOutsideTheRouteIsSentAlthoughALogoutFollowsAtOnce() {
+        startSession(OTHER_ROUTE);
+        core.sendRequest(new Cancel(2, BOND, 1));
+
+        core.logOut();
+        advanceMillis(20);
+
+        assertEvents("OUTCOME_UNKNOWN 2", "closed");
+        assertThat(site.connections)
+                .flatMap(connection -> connection.requestIds)
+                .containsExactly(2L);
+        assertThat(core.isFinished()).isTrue();
+    }
+
+    @Test
     void lowLimitOfPendingRequestsDoesNotApplyToCancels() {
         startSession(OPTIONS.withMaxPendingRequests(2));
 

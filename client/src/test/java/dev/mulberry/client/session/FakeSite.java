@@ -171,6 +171,12 @@ final class FakeSite implements Connector {
             closed = true;
         }
 
+        @Override
+        public void closeAfterPeer() {
+            deliverMessages();
+            close();
+        }
+
         <T extends MessageEncoderFlyweight> void sendMessage(T encoder, Consumer<T> fields) {
             fields.accept(output.beginFrame(encoder));
             output.endFrame(encoder);

@@ -41,6 +41,19 @@ class MassCancelSenderTest extends SessionFixture {
     }
 
     @Test
+    void aRepeatedMassCancelNamesNoRequestOfAnotherIdSequence() {
+        long massCancelId = 2_000_000_000L;
+        core.repeatMassCancel(MassCancel.ofAllInstruments(massCancelId), /* ageNanos= */ 0);
+        acceptMassCancel(massCancelId, BooleanType.TRUE);
+        sendOrder(1_000_000_000L);
+        sendOrder(massCancelId - 1);
+
+        killActiveNode();
+
+        assertThat(site.getActive().withdrawnIds).containsOnly(massCancelId - 1);
+    }
+
+    @Test
     void aRelayedCopyHasTheSenderOfItsOriginal() {
         sendRequest(MassCancel.ofAllInstruments(5));
         advanceMillis(3_020);

@@ -29,6 +29,7 @@ final class SiteMasks {
 
     /**
      * Returns the sites that can still fill, and have not acknowledged the event of {@code origin} at {@code index}.
+     * The index 0 is that of a cancel's early acceptance, of which no other site is known to have an event.
      */
     static short findPendingSites(Shard shard, int origin, long index) {
         ShardEngine engine = shard.getEngine();
@@ -37,7 +38,8 @@ final class SiteMasks {
             long heldIndex = site == shard.getNodeContext().getSite()
                     ? engine.getLastIndex(origin)
                     : engine.getImportedIndex(site, origin);
-            siteMask |= isLogOpen(engine, site) && heldIndex < index ? 1 << site : 0;
+            boolean mayLackEvent = index == 0 ? site != shard.getNodeContext().getSite() : heldIndex < index;
+            siteMask |= isLogOpen(engine, site) && mayLackEvent ? 1 << site : 0;
         }
         return (short) siteMask;
     }

@@ -80,7 +80,7 @@ final class ReplayScheduler {
 
     /** Moves the sessions that have no room for more of their page from {@code group} to the waiting ones. */
     void removeBlockedStreams(List<Session> group) {
-        group.removeIf(session -> !session.acceptsReports() && waitingSessions.add(session));
+        group.removeIf(session -> !hasRoomForPage(session) && waitingSessions.add(session));
     }
 
     /** Ends a page. The caller adds the streams that need more. */
@@ -120,6 +120,11 @@ final class ReplayScheduler {
         updateReplayingFlag();
     }
 
+    /** The page that starts a stream has no reports, and the session's cancels and queries wait for it. */
+    private boolean hasRoomForPage(Session session) {
+        return session.acceptsReports() || (session.isStreamStarting(shardId) && !session.isClosed());
+    }
+
     private void updateReplayingFlag() {
         context.setShardReplaying(shardId, !waitingSessions.isEmpty() || !groupsByReplayId.isEmpty());
     }
@@ -133,7 +138,7 @@ final class ReplayScheduler {
                 session.requireTimestampStart(shardId);
             }
             long key = getGroupKey(session);
-            if (session.acceptsReports() && group.size() < MAX_GROUP_SIZE && (group.isEmpty() || key == groupKey)) {
+            if (hasRoomForPage(session) && group.size() < MAX_GROUP_SIZE && (group.isEmpty() || key == groupKey)) {
                 groupKey = key;
                 group.add(session);
             } else if (!session.isClosed()) {

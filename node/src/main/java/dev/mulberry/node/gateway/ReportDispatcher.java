@@ -58,6 +58,10 @@ final class ReportDispatcher {
             session.setDeliveredPosition(shardId, origin, progress.clampToCutoff(origin, claimedPosition));
             confirmations.addUnorderedFills(session, origin, progress.clampToCutoff(origin, fillPosition));
         }
+        if (session.isStreamStarting(shardId) && session.mayStartAtPresent()) {
+            // If the stream starts late, the log cannot tell when the site got the imports that it did not acknowledge.
+            session.advanceDeliveredCursor(shardId, progress.getCursor());
+        }
         replays.addStream(session);
     }
 
@@ -77,7 +81,7 @@ final class ReportDispatcher {
         if (session.isStreamLive(shardId)) {
             session.advanceDeliveredCursor(shardId, progress.getCursor());
         }
-        return session.hasUnannouncedPosition(shardId);
+        return !session.isStreamStarting(shardId) && session.hasUnannouncedPosition(shardId);
     }
 
     void onLiveEvent(LiveEventDecoder item, BatchReader reader) {

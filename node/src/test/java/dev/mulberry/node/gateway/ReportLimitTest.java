@@ -37,6 +37,16 @@ class ReportLimitTest extends VenueFixture {
         assertThat(dealer.getTemplateIds()).contains(InstrumentListDecoder.TEMPLATE_ID);
     }
 
+    @Test
+    void aCancelRunsIfTheLimitIsReachedBeforeTheStreamStarts() {
+        FakeClient canceller = venue.openConnection("a1").logOn("dealer-1", FakeVenue.SECRET);
+        canceller.sendMessage(new LimitReportsEncoder(), limit -> limit.limitBytes(0));
+        canceller.subscribe(0, false).cancel(2, 0, 1);
+        venue.runMillis(500);
+
+        assertThat(dealer.getReportTypes()).contains(ReportType.CANCELLED);
+    }
+
     private void setDealerLimit(long limitBytes) {
         dealer.sendMessage(new LimitReportsEncoder(), limit -> limit.limitBytes(limitBytes));
     }

@@ -15,6 +15,7 @@ import dev.mulberry.raft.RaftGroup;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.SessionDriver;
 import dev.mulberry.simulator.workload.SimulatedClient;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,31 @@ class LateImportScenarioTest extends Scenario {
         assertThat(session.getResumeToken().getStartedShardMask()).isEqualTo(startsLate ? 0 : 1);
         shippingOutage.heal();
         runForMillis(3000);
+        feedOutage.heal();
+        runForMillis(5000);
+
+        assertThat(reports)
+                .filteredOn(report -> report.type() == ReportType.FILL)
+                .extracting(Report::quantity)
+                .containsExactly(2L);
+    }
+
+    @Test
+    void lateStreamOmitsAnEarlierImportThatItsSiteCouldNotAcknowledge() {
+        startCluster();
+        postOffer(connectDealer("b"), 900);
+        SimulatedClient remoteTrader = connectTrader("b");
+        simulation.getNodes("a").forEach(node -> node.getClock().setOffset(Duration.ofSeconds(2)));
+        runForMillis(3000);
+        assertThat(buyLocally(remoteTrader, 1)).isEqualTo(1);
+        runForMillis(5000);
+
+        Fault feedOutage = dropMessages(message ->
+                message.getSchemaId() == FeedBatchDecoder.SCHEMA_ID && Address.getSite(message.destination()) == 0);
+        new SessionDriver(simulation.getCluster(), 0, "dealer-1", listener, ResumeToken.PRESENT);
+        runForMillis(2100);
+        assertThat(buyLocally(remoteTrader, 2)).isEqualTo(2);
+        simulation.getNodes("a").forEach(node -> node.getClock().setOffset(Duration.ZERO));
         feedOutage.heal();
         runForMillis(5000);
 

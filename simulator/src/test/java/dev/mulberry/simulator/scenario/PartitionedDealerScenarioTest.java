@@ -107,6 +107,14 @@ class PartitionedDealerScenarioTest extends Scenario {
     }
 
     @Test
+    void earlyAcceptanceOfACancelIsPendingAtEveryOtherSite() {
+        EventId amendId = repriceDuringPartition();
+
+        assertThat(readPendingSites(new EventId(amendId.shard(), amendId.origin(), /* position= */ 0)))
+                .containsExactly(1, SITE_C);
+    }
+
+    @Test
     void repriceIsFinalOnceThePartitionedSiteIsRetiredAndIsPendingAtNoReplacement() {
         EventId amendId = repriceDuringPartition();
         destroySite("c");
