@@ -5,11 +5,16 @@ import static dev.mulberry.engine.TestSite.INSTRUMENT;
 import static dev.mulberry.engine.TestSite.PRICE;
 import static dev.mulberry.engine.TestSite.TRADER;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
+import dev.mulberry.engine.command.OrderCommandDecoder;
+import dev.mulberry.engine.ledger.Request;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A request is a repeat only if all of its arguments are equal. */
 class ReusedIdTest {
@@ -38,6 +43,32 @@ class ReusedIdTest {
 
         assertThat(site.refusals).isEmpty();
         assertThat(site.duplicateIndexes).hasSize(2);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void otherArgumentsWithTheSameFingerprintAreRefused() {
+        long quantity = 10;
+        do {
+            quantity++;
+        } while (((hashOrder(quantity) ^ hashOrder(10)) & 0xF_FFFF) != 0);
+        sendOrder(250, 5);
+
+        site.commit(
+                site.commands.writeOrder(TRADER, 2, INSTRUMENT, Side.BUY, TimeInForce.IOC, PRICE, quantity, 0, 250, 5));
+
+        assertAll(() -> assertThat(site.refusals).containsExactly(Reason.REQUEST_ID_REUSED));
+    }
+
+    private static long hashOrder(long quantity) {
+        Request request = new Request();
+        request.side = Side.BUY.value();
+        request.timeInForce = TimeInForce.IOC.value();
+        request.price = PRICE;
+        request.quantity = quantity;
+        request.timeoutMillis = 250;
+        request.priceProtectionBps = 5;
+        return request.hashArguments(OrderCommandDecoder.TEMPLATE_ID);
     }
 
     private void sendPost(int silenceMillis) {
