@@ -26,6 +26,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.random.RandomGenerator;
+import java.util.zip.CRC32C;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
@@ -46,7 +47,9 @@ public final class BackupDirectory {
 
     private final FileSystem fileSystem;
     private final List<Manifest> manifests = new ArrayList<>();
-    private final int lastDirectoryNumber;
+
+    /** The increment that had a directory and no manifest when the backup was opened, or 0. */
+    private final int incompleteNumber;
 
     /** The {@link Manifest#fileFingerprint} of the files that this object knows to be intact. */
     private long checkedFingerprint;
@@ -55,11 +58,7 @@ public final class BackupDirectory {
     public BackupDirectory(FileSystem fileSystem) throws IOException {
         this.fileSystem = fileSystem;
         // Listed before the manifests, so that an increment that a writer completes meanwhile is not incomplete.
-        lastDirectoryNumber = fileSystem.listDirectories().stream()
-                .filter(name -> name.matches("\\d{6,9}"))
-                .mapToInt(Integer::parseInt)
-                .max()
-                .orElse(0);
+        List<String> directoryNames = fileSystem.listDirectories();
         long count = fileSystem.listFiles(MANIFEST_DIRECTORY).stream()
                 .filter(name -> name.matches("\\d+\\.json\\.gz"))
                 .count();
@@ -72,15 +71,21 @@ public final class BackupDirectory {
             }
             manifests.add(manifest);
         }
-        // A failed command leaves one increment without a manifest, but never an earlier one.
-        if (lastDirectoryNumber > getNextNumber()) {
-            throw new CorruptDataException(formatManifestPath(getNextNumber()) + ": the file is missing");
+        // A failed command leaves one increment without a manifest, but never an earlier one. A name without a leading
+        // zero may be the operator's, such as a date.
+        for (String name : directoryNames) {
+            if (name.equals(formatNumber(getNextNumber() + 1))
+                    || (name.matches("0\\d{5}") && Integer.parseInt(name) > getNextNumber())) {
+                throw new CorruptDataException(formatManifestPath(getNextNumber())
+                        + ": the file is missing, although the backup has the later directory " + name);
+            }
         }
+        incompleteNumber = directoryNames.contains(formatNumber(getNextNumber())) ? getNextNumber() : 0;
     }
 
     /** Throws if the increment after the last manifest has a directory, whose events a restore would omit. */
     public void requireComplete() throws CorruptDataException {
-        if (lastDirectoryNumber == getNextNumber()) {
+        if (incompleteNumber == getNextNumber()) {
             throw new CorruptDataException(formatManifestPath(getNextNumber()) + ": the file is missing, so increment "
                     + getNextNumber() + " has no manifest. If this is a copy, complete it. If a command was"
                     + " interrupted, repeat it, or move the directory " + formatNumber(getNextNumber())
@@ -188,7 +193,9 @@ public final class BackupDirectory {
             var _ = verifyChanges();
             var _ = executor.runTasks(getLastManifest().shards().size(), shard -> {
                 for (int origin = 0; origin < getLastManifest().siteCount(); origin++) {
-                    verifySegments(listSegmentPaths(shard, origin), IndexAndHash.START);
+                    for (int number = 1; number <= manifests.size(); number++) {
+                        var _ = verifyLogPart(number, shard, origin);
+                    }
                 }
                 return true;
             });
@@ -209,7 +216,7 @@ public final class BackupDirectory {
 
     /** Reads back the segments that {@code part} adds to a log. */
     void checkLogPart(int shard, int origin, LogPart previous, LogPart part) throws IOException {
-        verifySegments(formatPaths(PENDING_DIRECTORY, shard, origin, part), previous.end());
+        verifySegments(PENDING_DIRECTORY, shard, origin, previous.end(), part);
     }
 
     /** Completes the next increment, and returns its manifest. */
@@ -221,11 +228,12 @@ public final class BackupDirectory {
         boolean isExtension = earlierChanges.getCount() + newChanges.getCount() == changes.getCount();
         int inheritedChangeCount = isExtension ? earlierChanges.getCount() : 0;
         boolean hasChangesFile = inheritedChangeCount == 0 || newChanges.getCount() > 0;
+        long changesChecksum = 0;
         if (hasChangesFile) {
             ByteArrayOutputStream encodedChanges = new ByteArrayOutputStream();
             (isExtension ? newChanges : changes).writeTo(encodedChanges);
             writeCompressedFile(PENDING_DIRECTORY + "/" + CHANGES_FILE_NAME, encodedChanges.toByteArray());
-            var _ = readChangesFile(PENDING_DIRECTORY);
+            changesChecksum = computeChecksum(readCompressedFile(PENDING_DIRECTORY + "/" + CHANGES_FILE_NAME));
         }
         int number = getNextNumber();
         fileSystem.deleteDirectory(formatNumber(number));
@@ -237,6 +245,7 @@ public final class BackupDirectory {
                 shards,
                 changes.getCount(),
                 inheritedChangeCount,
+                changesChecksum,
                 checkedFingerprint,
                 restore);
         writeCompressedFile(formatManifestPath(number), ControlJson.encodeLargeValue(manifest));
@@ -256,15 +265,29 @@ public final class BackupDirectory {
                 builder = new ChangeHistory.Builder();
             }
             if (manifest.hasChangesFile()) {
-                builder.appendPart(readChangesFile(formatNumber(number)));
+                builder.appendPart(readChangesFile(number));
             }
         }
         return builder.build();
     }
 
-    private ChangeHistory readChangesFile(String directory) throws IOException {
-        return ChangeHistory.readFrom(
-                new ByteArrayInputStream(readCompressedFile(directory + "/" + CHANGES_FILE_NAME)));
+    /** The file may be intact, and still be that of another backup. */
+    private ChangeHistory readChangesFile(int number) throws IOException {
+        Manifest manifest = manifests.get(number - 1);
+        String path = formatNumber(number) + "/" + CHANGES_FILE_NAME;
+        byte[] contents = readCompressedFile(path);
+        ChangeHistory changes = ChangeHistory.readFrom(new ByteArrayInputStream(contents));
+        if (changes.getCount() != manifest.changeCount() - manifest.inheritedChangeCount()
+                || (manifest.formatVersion() > 1 && computeChecksum(contents) != manifest.changesChecksum())) {
+            throw new CorruptDataException(path + ": the file is not the one that its manifest describes");
+        }
+        return changes;
+    }
+
+    private static long computeChecksum(byte[] contents) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(contents);
+        return checksum.getValue();
     }
 
     private long extendFingerprint(long fingerprint, int number, List<ShardPart> shards, boolean hasChangesFile)
@@ -290,18 +313,22 @@ public final class BackupDirectory {
 
     /** Returns the paths of the segments that increment {@code number} adds to a log, once it has read them. */
     private List<String> verifyLogPart(int number, int shard, int origin) throws IOException {
-        List<String> paths = formatPaths(formatNumber(number), shard, origin, getLogPart(number, shard, origin));
-        verifySegments(
-                paths,
-                number == 1
-                        ? IndexAndHash.START
-                        : getLogPart(number - 1, shard, origin).end());
-        return paths;
+        IndexAndHash start = number == 1
+                ? IndexAndHash.START
+                : getLogPart(number - 1, shard, origin).end();
+        LogPart part = getLogPart(number, shard, origin);
+        verifySegments(formatNumber(number), shard, origin, start, part);
+        return formatPaths(formatNumber(number), shard, origin, part);
     }
 
-    private void verifySegments(List<String> paths, IndexAndHash start) throws IOException {
+    private void verifySegments(String directory, int shard, int origin, IndexAndHash start, LogPart part)
+            throws IOException {
+        List<String> paths = formatPaths(directory, shard, origin, part);
         try (ArchiveSegmentReader reader = new ArchiveSegmentReader(fileSystem, paths, SETTINGS.packer(), start)) {
-            reader.verifyRemainingEvents();
+            if (!reader.verifyRemainingEvents().equals(part.end())) {
+                throw new CorruptDataException(formatLogDirectory(directory, shard, origin)
+                        + ": the events do not end where the manifest says, at " + part.end());
+            }
         }
     }
 

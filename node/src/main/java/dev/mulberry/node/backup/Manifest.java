@@ -9,6 +9,7 @@ import java.util.List;
  * Describes one increment of a backup. Positions count from the venue's first event.
  *
  * @param inheritedChangeCount how many of the changes are the previous increment's: all of those, or 0
+ * @param changesChecksum the CRC-32C of the contents of the file of changes, or 0 without one
  * @param fileFingerprint identifies the sizes and modification times with which the files of all increments so far were
  *     last read back
  * @param restore set if {@code mulberry restore} wrote the increment
@@ -19,9 +20,10 @@ public record Manifest(
         List<ShardPart> shards,
         int changeCount,
         int inheritedChangeCount,
+        long changesChecksum,
         long fileFingerprint,
         Restore restore) {
-    /** Version 1 lacks {@code inheritedChangeCount} and {@code fileFingerprint}, which are then read as 0. */
+    /** Version 1 lacks the three components after {@code changeCount}, which are then read as 0. */
     static final int FORMAT_VERSION = 2;
 
     /**

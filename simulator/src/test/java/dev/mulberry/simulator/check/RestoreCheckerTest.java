@@ -98,6 +98,7 @@ class RestoreCheckerTest {
                 List.of(new Manifest.ShardPart(0, 0, List.of(log))),
                 /* changeCount= */ 0,
                 /* inheritedChangeCount= */ 0,
+                /* changesChecksum= */ 0,
                 /* fileFingerprint= */ 0,
                 new Manifest.Restore(0, 0, 0)));
     }

@@ -367,6 +367,43 @@ class BackupScenarioTest extends OperatorScenario {
     }
 
     @Test
+    void fileOrManifestOfAnotherBackupOfTheVenueIsFound() {
+        startCluster();
+        SimulatedBackup other = new SimulatedBackup();
+        takeBackup(0);
+        other.takeBackup(simulation.getCluster(), 0);
+        runCommand("a", "accounts.limit", "trader-1", "5000000", "");
+        other.takeBackup(simulation.getCluster(), 0);
+        runCommand("a", "accounts.limit", "trader-1", "7000000", "");
+        takeBackup(0);
+        other.takeBackup(simulation.getCluster(), 0);
+        runCommand("a", "accounts.limit", "trader-1", "9000000", "");
+        takeBackup(0);
+
+        // The first replacement has as many changes as the right file.
+        for (String path : List.of("000003/changes.gz", "000002/changes.gz", "manifests/000002.json.gz")) {
+            byte[] contents = backup.getDisk().getContents(path);
+            backup.getDisk().setContents(path, other.getDisk().getContents(path));
+            assertThatThrownBy(this::verifyBackup).hasMessageContaining("not the one that its manifest describes");
+            assertThatThrownBy(() -> takeBackup(0)).hasMessageContaining("not the one that its manifest describes");
+            backup.getDisk().setContents(path, contents);
+        }
+    }
+
+    @Test
+    void directoryWithADateAsItsNameIsNoIncrement() throws IOException {
+        startCluster();
+        takeBackup(0);
+        backup.getDisk().setContents("20270110/notes", new byte[1]);
+        backup.getDisk().setContents("202701/notes", new byte[1]);
+
+        assertThat(verifyBackup().fillCount()).isZero();
+
+        backup.getDisk().setContents("000005/changes.gz", new byte[1]);
+        assertThatThrownBy(this::verifyBackup).hasMessageContaining("the later directory 000005");
+    }
+
+    @Test
     void incrementNeedsNoArchivedEventThatTheBackupHas() throws IOException {
         startClusterWithRetention();
         postOffer(connectDealer("a"), 90_000);
@@ -517,7 +554,7 @@ class BackupScenarioTest extends OperatorScenario {
                 .map(end -> new Manifest.LogPart(end, 0, List.of()))
                 .toList();
         return new RestoreChecker(new Manifest(
-                1, 3, List.of(new Manifest.ShardPart(0, 0, logs)), 0, 0, 0, new Manifest.Restore(0, 0, 0)));
+                1, 3, List.of(new Manifest.ShardPart(0, 0, logs)), 0, 0, 0, 0, new Manifest.Restore(0, 0, 0)));
     }
 
     private static long readEndOfSiteA(Cluster cluster) {

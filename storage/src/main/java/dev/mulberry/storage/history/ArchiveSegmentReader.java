@@ -51,10 +51,12 @@ public final class ArchiveSegmentReader implements Closeable {
         return block.getEvent(row++, event);
     }
 
-    public void verifyRemainingEvents() throws IOException {
+    /** Returns the position of the last event. */
+    public IndexAndHash verifyRemainingEvents() throws IOException {
         while (readEvent() != null) {
             row = block.getEventCount();
         }
+        return blockEnd;
     }
 
     @Override
