@@ -76,6 +76,11 @@ public final class PeerAdmission {
                 && identity.isReplacedBy(incarnation, sitesWithReplacement.contains(site));
     }
 
+    /** Returns whether {@code identity} of another site has the incarnation that was admitted last. */
+    public boolean isAdmitted(int site, SiteIdentity identity) {
+        return identity.incarnation() == node.getSiteState().getAdmittedIncarnation(site);
+    }
+
     private int getCurrentIncarnation(int site) {
         ReferenceData data = node.getReferenceData();
         return data.isLoaded() && !ProvisionalRetirements.isProvisional(data, node.getSite(), site)

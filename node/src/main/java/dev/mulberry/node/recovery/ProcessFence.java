@@ -32,6 +32,9 @@ public final class ProcessFence {
      */
     private static final long MAX_FIRST_TABLE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+    /** Exceeds the time in which a process meets a running peer, even if their probe of its address times out. */
+    private static final long FIRST_CONTACT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private final int localNodeId;
     private final TimeSource timeSource;
     private final long startNanos;
@@ -62,6 +65,11 @@ public final class ProcessFence {
     /** Returns whether another process has taken this node's name. This one can rejoin only through a restart. */
     public boolean isLocalProcessSuperseded() {
         return localProcessSuperseded;
+    }
+
+    /** Returns whether this process has met no peer of its site, although it has had the time. */
+    public synchronized boolean isIsolatedSinceStart() {
+        return !hasMetPeer && timeSource.getMonotonicNanos() - startNanos >= FIRST_CONTACT_TIMEOUT_NANOS;
     }
 
     /** Returns whether messages may pass to and from that process. Those of other sites have {@code generation} 0. */

@@ -236,10 +236,13 @@ public final class PeerNetwork {
             hasReadHello = true;
             PeerHello hello = readHello(input);
             PeerHello.Sender sender = hello.sender();
-            if (!isOwnSite(nodeId)) {
-                acceptHello(channel, nodeId, hello);
-            } else if (sender.purpose() == PeerHello.Purpose.PROBE) {
+            if (sender.purpose() == PeerHello.Purpose.PROBE) {
                 answerAndClose(channel, nodeId, PeerHello.Purpose.PROBE);
+            } else if (!isOwnSite(nodeId)
+                    && !admission.isAdmitted(
+                            NodeId.getSite(nodeId), sender.identity().site())) {
+                // A process of a replaced site must be told that, and not that it is a duplicate.
+                acceptHello(channel, nodeId, hello);
             } else {
                 var _ = duplicates
                         .checkProcess(nodeId, sender.processId())
@@ -369,7 +372,12 @@ public final class PeerNetwork {
             PeerHello hello = readHello(input);
             PeerHello.Sender sender = hello.sender();
             if (sender.purpose() == PeerHello.Purpose.REFUSE_DUPLICATE) {
-                duplicateReporterId = Address.getNodeId(remoteAddress);
+                // Another site's cluster file may be outdated, so its word ends only a process that its own site
+                // ignores.
+                if (isOwnSite(Address.getNodeId(remoteAddress))
+                        || admission.getFence().isIsolatedSinceStart()) {
+                    duplicateReporterId = Address.getNodeId(remoteAddress);
+                }
                 throw new ProtocolException("another process answers at this node's address");
             }
             duplicates.recordListener(Address.getNodeId(remoteAddress), sender.processId());

@@ -66,6 +66,22 @@ class DuplicateProcessTest {
     }
 
     @Test
+    void anotherSiteRefusesALaterProcessThatItsOwnSiteDoesNotHear() throws Exception {
+        RecordingNode b1 = startNode("b1", peerAddresses);
+        RecordingNode a1 = startNode("a1", peerAddresses);
+        RecordingNode duplicate = startUnlistedNode("a1");
+
+        sendUntil(duplicate, b1, () -> duplicate.network.findDuplicateReporter().isPresent());
+
+        assertThat(b1.messages).isEmpty();
+        assertThat(b1.admission.getRefusedPeers().listProblems())
+                .singleElement()
+                .asString()
+                .contains("second process named a1");
+        sendUntilReceived(a1, b1);
+    }
+
+    @Test
     void admitsAProcessAtWhoseOutdatedAddressAnotherNodeAnswers() throws Exception {
         RecordingNode a2 = startNode("a2", peerAddresses);
         RecordingNode a3 = startNode("a3", peerAddresses);
@@ -98,6 +114,7 @@ class DuplicateProcessTest {
     void tellsANodeOfAReplacedSiteWhyItIsRefused() throws Exception {
         RecordingNode a1 = startNode("a1", peerAddresses);
         replaceSiteC(a1);
+        nodes.add(new RecordingNode(cluster, "c1", new LoopCounts(1, 1), new SiteIdentity(1, 8), peerAddresses));
         RecordingNode retired = startUnlistedNode("c1");
 
         sendUntil(retired, a1, retired.context.getSiteState()::isSiteReplaced);
