@@ -24,6 +24,7 @@ final class ContactMonitor {
     private final CommandWriter commands = new CommandWriter();
     private final LongAdder fenceVoteCounter;
     private long activeNanos;
+    private long importableNanos;
 
     /** Until then, what the site lacks is too new to be a backlog, however long this log was idle before it. */
     private long caughtUpExpiryNanos;
@@ -35,6 +36,7 @@ final class ContactMonitor {
         thirdSite = links.getThirdSiteLink(site);
         fenceVoteCounter = shard.getNodeContext().getCounters().getCounter("shipping_fence_votes");
         activeNanos = nowNanos;
+        importableNanos = nowNanos;
         caughtUpExpiryNanos = nowNanos;
         shard.setSilenceSource(site, this::measureSilenceNanos);
     }
@@ -54,7 +56,9 @@ final class ContactMonitor {
         return nowNanos - activeNanos >= FENCE_TIMEOUT_NANOS;
     }
 
-    void proposeChanges(long nowNanos) {
+    /** @param canImport whether this site's disks and clock let it import the other's next event */
+    void proposeChanges(boolean canImport, long nowNanos) {
+        importableNanos = canImport ? nowNanos : importableNanos;
         proposeSuspensionScan(nowNanos);
         SiteLinkStatus.Route route = getRoute(nowNanos);
         SiteLink firstHop = route == SiteLinkStatus.Route.DIRECT ? direct : thirdSite;
@@ -95,6 +99,13 @@ final class ContactMonitor {
     private void reportRoute(SiteLink firstHop, long roundTripNanos, long nowNanos) {
 
         ShardEngine engine = shard.getEngine();
+        // Readers take a reachable site's events for present. The site is not silent, so nobody votes to fence it.
+        if (nowNanos - importableNanos >= SiteLink.CONTACT_TIMEOUT_NANOS) {
+            if (engine.getShipping().isReachable(site)) {
+                proposeCommand(commands.writeSiteContact(site, false, 0, nowNanos - importableNanos));
+            }
+            return;
+        }
         boolean hasChanged;
         if (engine.getShipping().isReachable(site)) {
             long changeNanos = Math.abs(roundTripNanos - engine.getShipping().getRoundTripNanos(site));

@@ -285,7 +285,11 @@ final class LeaderSession {
             for (Peer peer : peers) {
                 membership.proposeChanges(
                         peer.link, links.getThirdSiteLink(peer.link.getSite()).getSite());
-                peer.contact.proposeChanges(nowNanos);
+                peer.contact.proposeChanges(
+                        !isImportBlocked()
+                                && shard.getNodeContext().getClockGuard().hasReference()
+                                && !importer.isDelayedByTimestamp(peer.link.getSite()),
+                        nowNanos);
             }
             proposeConfirmation();
             checkProposedBytes = shard.getProposedBytes();

@@ -156,6 +156,23 @@ class StorageFaultScenarioTest extends Scenario {
     }
 
     @Test
+    void siteThatImportsNothingTakesTheOthersForUnreachable() {
+        startCluster();
+        postOffer(connectDealer("c"), 900);
+        List<SimulatedNode> nodes = simulation.getNodes("c");
+
+        nodes.forEach(node -> node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes() + (1 << 20)));
+        runForMillis(4000);
+
+        assertThat(getEngine("c").getShipping().isReachable(0)).isFalse();
+        assertThat(getEngine("a").getShipping().isReachable(1)).isTrue();
+        nodes.forEach(SimulatedNode::healAll);
+        simulation.runUntil(
+                "site a is reachable",
+                () -> nodes.getFirst().getShard(0).getEngine().getShipping().isReachable(0));
+    }
+
+    @Test
     void historyThatNoReplicaCanRepairIsNamed() {
         startCluster(new Simulation(ClusterSettings.DEFAULT.withNodeCounts(3), 1, null));
         postOffer(connectDealer("a"), 300_000);
