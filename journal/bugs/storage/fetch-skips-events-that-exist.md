@@ -18,6 +18,9 @@ Neither looked at its own retention period. A node that returned after a long ou
 
 The request index omits the ids of expired events, so its files for a reopened prefix are deleted. That also covers a damaged `start` file.
 
+A second tester (a model) broke the first version twice. A member's answer omitted its archive, so a successor without a period counted as complete while it was fetching that archive.
+And a node whose fetch had stopped for lack of space never learnt that its gap had expired, so a new period freed nothing. Such a node now skips a gap that its own period covers.
+
 **Rejected.** Fetching the archives for every new replica: a disk replacement would copy a year of events that the operator chose not to keep on the node.
 Skipping only what the node's own period covers by timestamp: a raised period would have the same effect.
 

@@ -102,6 +102,10 @@
       <field name="fromIndex" id="4" type="int64"/>
       <field name="toIndex" id="5" type="int64"/>
     </group>
+    <group name="archivedRanges" id="8">
+      <field name="origin" id="9" type="uint8"/>
+      <field name="toIndex" id="10" type="int64"/>
+    </group>
     <group name="sources" id="6">
       <field name="nodeId" id="7" type="int32"/>
     </group>

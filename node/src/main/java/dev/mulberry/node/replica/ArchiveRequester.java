@@ -62,8 +62,11 @@ final class ArchiveRequester {
 
     /** Returns whether each member, and each current source at another site, has refused the start of {@code gap}. */
     boolean isRefusedBySources(HistoryRange gap) {
-        return fetcher.listSourceIds().stream()
-                .allMatch(sourceId -> refusals.contains(new Refusal(sourceId, gap.origin(), gap.fromIndex())));
+        return fetcher.listSourceIds().stream().allMatch(sourceId -> isRefusedBy(sourceId, gap));
+    }
+
+    boolean isRefusedBy(int sourceId, HistoryRange gap) {
+        return refusals.contains(new Refusal(sourceId, gap.origin(), gap.fromIndex()));
     }
 
     /** Like {@link #isRefusedBySources}, but false while a site that is not retired cannot be asked. */

@@ -23,14 +23,15 @@ final class CoverageSurvey {
     private static final long NOT_REACHED = Long.MAX_VALUE;
 
     /**
-     * @param firstRanges those of the first answer since the last timeout. Unlike the latest, they are a target that a
-     *     replica can reach while its site is fetching
+     * @param first the first answer since the last timeout. Unlike the latest, it is a target that a replica can reach
+     *     while its site is fetching
      */
-    private record Member(List<HistoryRange> firstRanges, CoverageAnswer latest, long answerNanos) {}
+    private record Member(CoverageAnswer first, CoverageAnswer latest, long answerNanos) {}
 
     private final Map<Integer, Member> membersById = new HashMap<>();
     private final Replica replica;
     private final ReplicaHistory history;
+    private final ArchiveRequester archiveRequester;
     private boolean mayInheritEvents;
     private long nextRequestNanos = Long.MIN_VALUE;
 
@@ -42,7 +43,8 @@ final class CoverageSurvey {
     private long targetPageCount = NOT_REACHED;
     private boolean isSyncing;
 
-    CoverageSurvey(Replica replica, ReplicaHistory history) {
+    CoverageSurvey(Replica replica, ReplicaHistory history, ArchiveRequester archiveRequester) {
+        this.archiveRequester = archiveRequester;
         this.replica = replica;
         this.history = history;
     }
@@ -72,8 +74,7 @@ final class CoverageSurvey {
 
     /** Returns false only if every member has said that it holds no event of {@code range}. */
     boolean mayBeHeldByMember(HistoryRange range) {
-        return !listSilentMembers().isEmpty()
-                || isHeld(range, member -> member.latest().ranges());
+        return !listSilentMembers().isEmpty() || isHeld(range, Member::latest);
     }
 
     /** Returns the members that have never answered. */
@@ -95,12 +96,7 @@ final class CoverageSurvey {
         boolean isFirst = previous == null || nowNanos - previous.answerNanos() > ANSWER_TIMEOUT_NANOS;
         membersById.put(
                 senderId,
-                new Member(
-                        isFirst
-                                ? answer.ranges()
-                                : Objects.requireNonNull(previous).firstRanges(),
-                        answer,
-                        nowNanos));
+                new Member(isFirst ? answer : Objects.requireNonNull(previous).first(), answer, nowNanos));
     }
 
     void onStoredPage() {
@@ -150,17 +146,24 @@ final class CoverageSurvey {
                 : silentIds.contains(replica.getRaftGroup().getLeaderId());
         return !awaitsAnswer
                 && !history.hasGap(HistoryGap.Cause.DAMAGED)
-                && history.listGaps().stream().noneMatch(range -> isHeld(range, Member::firstRanges))
-                && (!mayInheritEvents
-                        || history.listEnds().stream().noneMatch(range -> isHeld(range, Member::firstRanges)));
+                && history.listGaps().stream().noneMatch(range -> isHeld(range, Member::first))
+                && (!mayInheritEvents || history.listEnds().stream().noneMatch(range -> isHeld(range, Member::first)));
     }
 
-    private boolean isHeld(HistoryRange range, Function<Member, List<HistoryRange>> rangesOfMember) {
-        return replica.getPeerIds().stream()
-                .map(membersById::get)
-                .filter(Objects::nonNull)
-                .flatMap(member -> rangesOfMember.apply(member).stream())
-                .anyMatch(range::overlaps);
+    private boolean isHeld(HistoryRange range, Function<Member, CoverageAnswer> answerOfMember) {
+        return replica.getPeerIds().stream().anyMatch(peerId -> {
+            Member member = membersById.get(peerId);
+            return member != null && isHeld(range, peerId, answerOfMember.apply(member));
+        });
+    }
+
+    /** A node without a retention period also needs what a member has archived, until that archive refuses it. */
+    private boolean isHeld(HistoryRange range, int peerId, CoverageAnswer answer) {
+        return answer.ranges().stream().anyMatch(range::overlaps)
+                || (!history.hasRetention()
+                        && !history.getFiles().getLog(range.origin()).isStartUnknown()
+                        && answer.archivedRanges().stream().anyMatch(range::overlaps)
+                        && !archiveRequester.isRefusedBy(peerId, range));
     }
 
     /** Only the page that ends a gap is synced when it is stored. */

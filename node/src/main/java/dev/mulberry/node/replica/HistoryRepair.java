@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
 final class HistoryRepair {
     private static final Logger LOGGER = LoggerFactory.getLogger(HistoryRepair.class);
     private static final long BACKLOG_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int MIN_RANGE_EVENT_COUNT = 16_384;
 
     private final Replica replica;
@@ -42,11 +43,11 @@ final class HistoryRepair {
     private final ArchiveRequester archiveRequester;
     private final LocalArchiveFetcher localArchive;
     private final GapReporter gapReporter;
+    private long nextExpiryNanos = Long.MIN_VALUE;
 
-    HistoryRepair(Replica replica, NodeContext node, ReplicaHistory history, CoverageSurvey survey) {
+    HistoryRepair(Replica replica, NodeContext node, ReplicaHistory history) {
         this.replica = replica;
         this.history = history;
-        this.survey = survey;
         disk = node.getDisk();
         writer = new HistoryWriter(replica.getGroup());
         gapSchedule =
@@ -54,8 +55,13 @@ final class HistoryRepair {
         startSurvey = new LogStartSurvey(replica, node);
         fetcher = new HistoryFetcher(replica, startSurvey);
         archiveRequester = new ArchiveRequester(replica, history, fetcher);
+        survey = new CoverageSurvey(replica, history, archiveRequester);
         localArchive = new LocalArchiveFetcher(replica, history, archiveRequester::isRefusedBySources, this::fillGaps);
         gapReporter = new GapReporter(replica.getGroup(), history, startSurvey, survey, archiveRequester, disk);
+    }
+
+    CoverageSurvey getSurvey() {
+        return survey;
     }
 
     Optional<StorageFault> describeGap() {
@@ -122,7 +128,6 @@ final class HistoryRepair {
         if (history.isOpen(origin)) {
             archiveRequester.recordRefusal(senderId, origin, unavailable.fromIndex());
             gapSchedule.splitAtPeerGapEnd(origin, getLog(origin), unavailable.gapEnd());
-            expireLostGap(origin, unavailable.fromIndex());
         }
     }
 
@@ -150,6 +155,10 @@ final class HistoryRepair {
                     .setRelayedSources(needsOwnSources() ? survey.getLeaderSources(nowNanos) : CrossSiteSources.NONE);
             fetcher.sendRequest(listMissingRanges(), nowNanos);
             IntStream.range(0, history.getOriginCount()).forEach(this::resolveUnknownStart);
+        }
+        if (history.hasRetention() && nowNanos >= nextExpiryNanos) {
+            nextExpiryNanos = nowNanos + EXPIRY_INTERVAL_NANOS;
+            IntStream.range(0, history.getOriginCount()).forEach(this::expireFirstGap);
         }
         long deadlineNanos = disk.getSpareBytes() > 0 ? localArchive.poll(nowNanos) : Loop.NO_DEADLINE;
         return Math.max(nowNanos, Math.min(deadlineNanos, fetcher.getDeadlineNanos()));
@@ -206,20 +215,18 @@ final class HistoryRepair {
     }
 
     /**
-     * Skips a log's first gap, if it starts at {@code fromIndex}, no site has it and the retention period covers it. It
-     * would otherwise keep all later events from the archive.
+     * Skips a log's first gap if the retention period covers it, and either no site has it or the disk has no space for
+     * it. It would otherwise keep all later events from the archive.
      */
-    private void expireLostGap(int origin, long fromIndex) {
+    private void expireFirstGap(int origin) {
         OriginLog log = getLog(origin);
-        if (!history.hasRetention() || log.getGaps().isEmpty()) {
+        if (log.getGaps().isEmpty() || log.isStartUnknown()) {
             return;
         }
         HistoryGap gap = log.getGaps().getFirst();
         HistoryRange range = HistoryRange.ofGap(origin, gap);
-        if (range.fromIndex() != fromIndex
-                || log.isStartUnknown()
-                || survey.mayBeHeldByMember(range)
-                || !archiveRequester.isRefusedByEverySite(range)) {
+        boolean lacksSpace = disk.getSpareBytes() < 0 && gap.cause() != HistoryGap.Cause.DAMAGED;
+        if (!lacksSpace && (survey.mayBeHeldByMember(range) || !archiveRequester.isRefusedByEverySite(range))) {
             return;
         }
         long nextIndex = range.toIndex() + 1;
@@ -236,7 +243,7 @@ final class HistoryRepair {
                 log.verifyThrough(range.toIndex(), () -> {});
             } else if (history.isOpen(origin) && getLog(origin).getGaps().indexOf(gap) == 0) {
                 LOGGER.warn(
-                        "Events {} to {} of {} have expired, and no node or site supplied them. The archive will lack them",
+                        "Events {} to {} of {} expired before this node could fetch them. Its archive will lack them, so keep any other copy",
                         range.fromIndex(),
                         range.toIndex(),
                         ShardHistory.formatDirectory(replica.getGroup(), origin));

@@ -122,6 +122,15 @@ final class ReplicaHistory {
         return ranges;
     }
 
+    List<HistoryRange> listArchivedRanges() {
+        return IntStream.range(0, getOriginCount())
+                .filter(this::isOpen)
+                .mapToObj(origin -> new HistoryRange(
+                        origin, 1, files.getLog(origin).getStartPosition().index()))
+                .filter(range -> range.toIndex() > 0)
+                .toList();
+    }
+
     List<HistoryRange> listGaps() {
         return IntStream.range(0, getOriginCount())
                 .boxed()

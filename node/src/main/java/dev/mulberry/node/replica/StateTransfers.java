@@ -41,8 +41,8 @@ final class StateTransfers {
         this.stateMachine = stateMachine;
         this.snapshotFile = snapshotFile;
         this.history = history;
-        this.survey = new CoverageSurvey(replica, history);
-        this.repair = new HistoryRepair(replica, host.getNodeContext(), history, survey);
+        this.repair = new HistoryRepair(replica, host.getNodeContext(), history);
+        this.survey = repair.getSurvey();
         this.server = new TransferServer(replica, host, snapshotFile, history);
         this.crossSite = new CrossSiteTransfers(replica, host, snapshotFile);
     }
@@ -104,7 +104,9 @@ final class StateTransfers {
             case HistoryMissing missing -> repair.onMissing(senderId, missing);
             case CoverageRequest _ ->
                 replica.sendTransferMessage(
-                        senderId, new CoverageAnswer(history.listStoredRanges(), crossSite.getOwnSources()));
+                        senderId,
+                        new CoverageAnswer(
+                                history.listStoredRanges(), history.listArchivedRanges(), crossSite.getOwnSources()));
             case CoverageAnswer answer -> survey.onAnswer(senderId, answer, nowNanos);
             case SnapshotOffer _, SnapshotData _ -> {
                 if (fetcher != null) {

@@ -224,6 +224,11 @@ final class TransferCodec {
                     .fromIndex(range.fromIndex())
                     .toIndex(range.toIndex());
         }
+        CoverageAnswerEncoder.ArchivedRangesEncoder archivedRanges =
+                encoder.archivedRangesCount(answer.archivedRanges().size());
+        for (HistoryRange range : answer.archivedRanges()) {
+            archivedRanges.next().origin((short) range.origin()).toIndex(range.toIndex());
+        }
         CoverageAnswerEncoder.SourcesEncoder sources =
                 encoder.sourcesCount(answer.sources().nodeIds().size());
         answer.sources().nodeIds().forEach(nodeId -> sources.next().nodeId(nodeId));
@@ -233,9 +238,12 @@ final class TransferCodec {
     private static CoverageAnswer decodeCoverage(CoverageAnswerDecoder decoder) {
         List<HistoryRange> ranges = new ArrayList<>();
         decoder.ranges().forEach(range -> ranges.add(decodeRange(range.origin(), range.fromIndex(), range.toIndex())));
+        List<HistoryRange> archivedRanges = new ArrayList<>();
+        decoder.archivedRanges().forEach(range -> archivedRanges.add(decodeRange(range.origin(), 1, range.toIndex())));
         List<Integer> nodeIds = new ArrayList<>();
         decoder.sources().forEach(source -> nodeIds.add(source.nodeId()));
-        return new CoverageAnswer(ranges, new CrossSiteSources(nodeIds, decoder.includesEverySite() != 0));
+        return new CoverageAnswer(
+                ranges, archivedRanges, new CrossSiteSources(nodeIds, decoder.includesEverySite() != 0));
     }
 
     private static HistoryRange decodeRange(int origin, long fromIndex, long toIndex) {

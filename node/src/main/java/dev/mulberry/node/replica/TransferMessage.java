@@ -54,6 +54,11 @@ sealed interface TransferMessage {
     /** Asks a member of the group which events it holds. */
     record CoverageRequest() implements TransferMessage {}
 
-    /** The ranges of events that the sender holds outside its archive and, if it leads, its sources at other sites. */
-    record CoverageAnswer(List<HistoryRange> ranges, CrossSiteSources sources) implements TransferMessage {}
+    /**
+     * @param ranges the events that the sender holds outside its archive
+     * @param archivedRanges the events before the start of each log, which its archive may hold
+     * @param sources its sources at other sites, if it leads
+     */
+    record CoverageAnswer(List<HistoryRange> ranges, List<HistoryRange> archivedRanges, CrossSiteSources sources)
+            implements TransferMessage {}
 }

@@ -36,6 +36,7 @@ class TransferCodecTest {
             new CoverageRequest(),
             new CoverageAnswer(
                     List.of(new HistoryRange(0, 1, 9), new HistoryRange(2, 5, 5)),
+                    List.of(new HistoryRange(2, 1, 4)),
                     new CrossSiteSources(List.of(65, 130), true)),
             new HistoryData(1, List.of(createEvent(5), createEvent(6))),
             new HistoryExpired(0, new IndexAndHash(40, -2)));

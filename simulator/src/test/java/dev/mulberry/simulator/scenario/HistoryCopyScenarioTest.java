@@ -362,6 +362,43 @@ class HistoryCopyScenarioTest extends Scenario {
     }
 
     @Test
+    void periodFreesTheDiskOfANodeWhoseFetchHasStopped() {
+        startWithRetention(ClusterSettings.SHORT_RETENTION.withNodeCounts(3), _ -> false);
+        fillOrders(trader, 60);
+        SimulatedNode rebuilt = findFollower("a");
+        dropMessages(message -> message.isHistoryPage() && message.getDestinationNodeId() == rebuilt.getId());
+        rebuilt.setSettings(RETENTION);
+        restartOnDisk(rebuilt, new MemoryFileSystem());
+        simulation.runUntil("the replica has a gap", () -> getLog(rebuilt).isInGap(1));
+        long lastIndex = getLog(rebuilt).getLastIndex();
+
+        rebuilt.getDisk().setCapacityBytes(rebuilt.getDisk().getUsedBytes() + NO_RETENTION.scaleSize(1200 << 20, 1));
+        for (int round = 0; round < 100; round++) {
+            fillOrders(trader, 1);
+            runForMillis(50);
+        }
+
+        assertThat(getLog(rebuilt).getStartPosition().index()).isGreaterThan(lastIndex);
+    }
+
+    @Test
+    void successorWithoutAPeriodFetchesTheArchiveBeforeItsOwnerLeaves() {
+        startWithRetention(
+                ClusterSettings.SHORT_RETENTION.withNodeCounts(2).withReplicaCount(1),
+                node -> node.getName().equals("a1"));
+        Fault hungArchive = getNode("a1").hangArchive();
+        runForMillis(12_000);
+
+        var _ = simulation.getOperator("a").runCommand("node.remove", "a1");
+        runForMillis(5000);
+
+        assertThat(getRaftGroup("a1").getConfiguration().voters()).containsExactly(1);
+        hungArchive.heal();
+        simulation.runUntil("a1 has left", () -> !getRaftGroup("a1").isMember());
+        assertThat(getLog(getNode("a2")).getGaps()).isEmpty();
+    }
+
+    @Test
     void snapshotThatDoesNotFitIsNotDownloaded() {
         startWithHistory(ClusterSettings.DEFAULT.withNodeSettings(NO_RETENTION).withNodeCounts(3), 1);
         SimulatedNode follower = findFollower("a");
