@@ -8,6 +8,9 @@
 
 **Fix.** A leader in its initial import reports an incomplete history. So does one that has not yet [checked its archive](../storage/fetch-skips-events-that-exist.md).
 
-**Cost.** None.
+A second tester (a model) then retired the only site without a retention period while a replacement was fetching. The third site had no gap, but its archive files were gone.
+Leaders now report where their logs start and what they first lack, and a survivor does not count while the other needs its archive.
 
-**Test.** `HistoryCopyScenarioTest.lastCompleteSiteIsNotRetiredBesideAReplacementThatIsImporting`.
+**Cost.** With retention, a second site that is lost during a replacement's fetch of the archive is retired only after that fetch, or with `--accept-history-loss`. The option deletes nothing.
+
+**Test.** `HistoryCopyScenarioTest.lastCompleteSiteIsNotRetiredBesideAReplacementThatIsImporting` and `siteIsNotRetiredWhileAReplacementNeedsEventsThatTheThirdHasArchived`.

@@ -101,7 +101,7 @@ final class FinalVerification {
      * Does what {@code status} tells the operator to do when a rebuilt node lacks the archive that a replacement, or a
      * node without a retention period, needs.
      */
-    private void restoreMissingArchives() {
+    void restoreMissingArchives() {
         boolean isHistoryMissing = simulation.getLiveNodes().stream()
                 .filter(SimulatedNode::isRunning)
                 .flatMap(node -> node.getNode().getReplicaStatuses().getStorageFaults().stream())

@@ -299,12 +299,22 @@ public final class Simulation {
         clients.stream()
                 .filter(client -> !getLiveSiteNames().contains(client.getSiteName()))
                 .forEach(client -> client.moveToSite(getLiveSiteNames().getFirst(), MovePolicy.ACCEPT_OLDER_STATE));
+        FinalVerification verification =
+                new FinalVerification(this, new ConvergenceChecker(checkers, cluster.getSettings(), getLiveNodes()));
+        if (cluster.getSettings().hasRetention()) {
+            // A retirement waits for a replacement that needs an archive.
+            runUntilNone(() -> {
+                verification.restoreMissingArchives();
+                return operatorsBySite.values().stream().allMatch(Operator::isIdle)
+                        ? Optional.empty()
+                        : Optional.of("an operator's command does not succeed");
+            });
+        }
         operatorsBySite.values().forEach(operator -> runUntil("the operator's commands succeed", operator::isIdle));
         if (getOperatorCommands().hasScheduleLoad()) {
             runUntilNone(() -> TradingDayChecker.findUnopenedNode(getLiveNodes(), scheduler.getWallNanos()));
         }
-        new FinalVerification(this, new ConvergenceChecker(checkers, cluster.getSettings(), getLiveNodes()))
-                .verifyCluster();
+        verification.verifyCluster();
     }
 
     private SimulatedClient connectClient(AccountRole role, String siteName) {

@@ -57,6 +57,8 @@ class SiteLinkReportTest {
                 List.of(cutoffIndexes),
                 false,
                 false,
-                false);
+                false,
+                List.of(),
+                List.of());
     }
 }

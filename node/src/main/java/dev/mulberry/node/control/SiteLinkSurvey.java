@@ -19,18 +19,24 @@ record SiteLinkSurvey(int shardCount, List<NodeStatus> nodes) {
 
     /**
      * Returns the reason why retiring {@code target} may give up history, if neither other site has all of a shard's.
+     * Archived events do not count while the other site still needs them, because their files may be gone.
      */
     Optional<String> findHistoryLoss(int target) {
-        long completeShardCount = nodes.stream()
+        List<SiteLinkStatus> links = nodes.stream()
                 .flatMap(SiteLinkSurvey::streamLinks)
-                .filter(link -> link.localSite() != target && !link.historyIncomplete())
+                .filter(link -> link.localSite() != target)
+                .toList();
+        long completeShardCount = links.stream()
+                .filter(link -> !link.historyIncomplete()
+                        && links.stream()
+                                .noneMatch(other -> other.shardId() == link.shardId() && other.needsArchiveOf(link)))
                 .map(SiteLinkStatus::shardId)
                 .distinct()
                 .count();
         return completeShardCount == shardCount
                 ? Optional.empty()
                 : Optional.of("neither has the whole history of " + (shardCount - completeShardCount) + " of "
-                        + shardCount + " shards, so site " + NodeId.formatSiteName(target)
+                        + shardCount + " shards outside its archive, so site " + NodeId.formatSiteName(target)
                         + " may have the only copy. Keep it running until one of them has fetched the events that"
                         + " `mulberry status` names or, if it is lost for good, give --accept-history-loss");
     }

@@ -55,6 +55,8 @@ sealed interface TransferMessage {
     record CoverageRequest() implements TransferMessage {}
 
     /**
+     * Answers a {@link CoverageRequest}.
+     *
      * @param ranges the events that the sender holds outside its archive
      * @param archivedRanges the events before the start of each log, which its archive may hold
      * @param sources its sources at other sites, if it leads

@@ -15,9 +15,12 @@ import dev.mulberry.node.shard.Shard;
 import dev.mulberry.node.shipping.codec.EventBatchDecoder;
 import dev.mulberry.node.shipping.codec.Urgency;
 import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.storage.history.OriginLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -425,7 +428,16 @@ final class LeaderSession {
                 List.copyOf(cutoffIndexes),
                 isImportBlocked(),
                 peer.exporter.isDeliveryDelayed(),
-                shard.getHistory().hasGaps() || shard.isInInitialImport());
+                shard.getHistory().hasGaps() || shard.isInInitialImport(),
+                listIndexes(log -> log.getStartPosition().index()),
+                listIndexes(OriginLog::getPrefixEndIndex));
+    }
+
+    private List<Long> listIndexes(Function<OriginLog, Long> indexOfLog) {
+        return IntStream.range(0, NodeId.MAX_SITE_COUNT)
+                .mapToObj(shard.getHistory()::getLog)
+                .map(indexOfLog)
+                .toList();
     }
 
     /** Another site takes a heartbeat that is not silent as proof that the log holds every accepted cancel. */

@@ -1,6 +1,8 @@
 package dev.mulberry.node.shipping;
 
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * The replication between a shard's leader and one other site, for operators.
@@ -15,6 +17,8 @@ import java.util.List;
  * @param deliveryDelayed whether events that were sent to {@code site} queue on the link
  * @param historyIncomplete whether the leader lacks events that it should retain: it has a gap, or is in its site's
  *     initial import
+ * @param startIndexes by origin, the last event that the leader has archived
+ * @param prefixEndIndexes by origin, the last event before the first that the leader lacks
  */
 public record SiteLinkStatus(
         int shardId,
@@ -30,7 +34,21 @@ public record SiteLinkStatus(
         List<Long> cutoffIndexes,
         boolean importBlocked,
         boolean deliveryDelayed,
-        boolean historyIncomplete) {
+        boolean historyIncomplete,
+        List<Long> startIndexes,
+        List<Long> prefixEndIndexes) {
+    /** Release 0.7.0 sends neither list. */
+    public SiteLinkStatus {
+        startIndexes = Objects.requireNonNullElse(startIndexes, List.of());
+        prefixEndIndexes = Objects.requireNonNullElse(prefixEndIndexes, List.of());
+    }
+
+    /** Returns whether this leader lacks an event that the leader of {@code other} has at best in its archive. */
+    public boolean needsArchiveOf(SiteLinkStatus other) {
+        return historyIncomplete
+                && IntStream.range(0, Math.min(prefixEndIndexes.size(), other.startIndexes.size()))
+                        .anyMatch(origin -> prefixEndIndexes.get(origin) < other.startIndexes.get(origin));
+    }
 
     /**
      * Returns whether, in every shard, a surviving site holds the log of that incarnation of {@code site} up to its

@@ -118,7 +118,7 @@ public final class HistoryCopyChecker implements HostListener {
         Shard shard = node.getShard(shardId);
         for (LogKey log : listLogs(node, shardId)) {
             incarnations[log.site()] = Math.max(incarnations[log.site()], log.incarnation());
-            long index = findCopiedIndex(shard.getHistory().getLog(log.origin()));
+            long index = shard.getHistory().getLog(log.origin()).getPrefixEndIndex();
             copiedIndexes.merge(new CopyKey(node, log), index, Math::max);
             siteCopiedIndexes.merge(log, index, Math::max);
             // Reading a follower's engine would end its background batch.
@@ -213,11 +213,5 @@ public final class HistoryCopyChecker implements HostListener {
         return IntStream.range(0, cluster.getSettings().getSiteCount())
                 .mapToObj(origin -> new LogKey(node.getSite(), incarnation, shardId, origin))
                 .toList();
-    }
-
-    private static long findCopiedIndex(OriginLog log) {
-        return log.getGaps().isEmpty()
-                ? log.getLastIndex()
-                : log.getGaps().getFirst().previous().index();
     }
 }

@@ -33,7 +33,8 @@ record HistoryRound(Simulation simulation, RandomChoices choices) {
         retireSite(siteName, siteNames.getLast());
         simulation.replaceSite(siteName);
         simulation.runFor(Duration.ofSeconds(4));
-        if (choices.getRandom().nextInt(3) == 0) {
+        if (choices.getRandom().nextInt(3) == 0
+                && !simulation.getCluster().getSettings().hasRetention()) {
             tryRetiringLastCopy(siteNames);
         } else {
             missingHistory.heal();
@@ -58,7 +59,10 @@ record HistoryRound(Simulation simulation, RandomChoices choices) {
         simulation.runFor(Duration.ofSeconds(1));
     }
 
-    /** The second replacement can import only from the first, which lacks the history. */
+    /**
+     * The second replacement can import only from the first, which lacks the history. With retention, the second
+     * retirement would be refused too.
+     */
     private void tryRetiringLastCopy(List<String> siteNames) {
         String lastName = siteNames.getLast();
         retireSite(siteNames.get(1), lastName);

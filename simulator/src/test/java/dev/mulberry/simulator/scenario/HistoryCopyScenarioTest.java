@@ -83,6 +83,18 @@ class HistoryCopyScenarioTest extends Scenario {
     }
 
     @Test
+    void siteIsNotRetiredWhileAReplacementNeedsEventsThatTheThirdHasArchived() {
+        startWithRetention(ClusterSettings.SHORT_RETENTION, node -> node.getSite() == 0);
+        simulation.getNodes("a").forEach(HistoryCopyScenarioTest::deleteArchive);
+        dropMessages(Message::isHistoryPage);
+        replaceSite("c");
+
+        assertThatThrownBy(() -> simulation.awaitResult(
+                        simulation.getOperator("a").sendCommand("site.retire", List.of(List.of("b")))))
+                .hasMessageContaining("neither has the whole history");
+    }
+
+    @Test
     void replacementAdoptsTheSnapshotOfItsOnlySurvivorOnceTheLossIsAccepted() {
         startWithHistory(ClusterSettings.DEFAULT.withNodeSettings(NO_RETENTION), 60);
         dropMessages(Links.around("a").and(Message::isHistoryPage));

@@ -93,6 +93,11 @@ public final class OriginLog {
         return gaps.toList();
     }
 
+    /** Returns the last index before the first gap, or the last index if there is none. */
+    public long getPrefixEndIndex() {
+        return gaps.isEmpty() ? lastIndex : getGaps().getFirst().previous().index();
+    }
+
     public boolean isInGap(long index) {
         return !gaps.isEmpty() && gaps.containsIndex(index);
     }
