@@ -20,5 +20,4 @@ a refusal that the library retries, so only a replay that printed each copy and 
 each request batch states which outcomes the gateway has (`UnacknowledgedRefusals`). A repeat that an earlier leader may have run gets `OUTCOME_UNKNOWN`.
 A client need not retry, so the gateway's refusals end after 2 s. `RefusedMassCancelTest` scripts each part.
 
-**Not covered.** The engine also refuses a mass cancel when its queue of deferred cancels is full. It refuses orders until that queue is empty, so an order
-in transit overtakes only if the whole queue drains before the order is applied.
+[Two gaps](posting-overtook-the-1025th-refusal.md) were closed later.

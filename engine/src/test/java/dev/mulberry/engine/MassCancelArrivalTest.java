@@ -3,14 +3,12 @@ package dev.mulberry.engine;
 import static dev.mulberry.engine.CommandWriter.AGE_OF_FIRST_COPY;
 import static dev.mulberry.protocol.Protocol.ALL_INSTRUMENTS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.protocol.PostingState;
-import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
 import java.util.ArrayList;
@@ -20,8 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A mass cancel ends what each site accepted before it arrived there, and nothing that follows. */
 class MassCancelArrivalTest extends ThreeSiteFixture {
@@ -76,14 +72,28 @@ class MassCancelArrivalTest extends ThreeSiteFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a site does not record the sender of a duplicate copy",
-            withExceptions = MultipleFailuresError.class)
     void repeatSupersedesTheEarlierMassCancelOfItsSenderAfterACopyWithoutSender() {
         repeatLatestMassCancelAndPost(NO_SENDER);
 
-        List<Long> postingIds = convergeAndListPostingIds();
-        assertAll(() -> assertThat(postingIds).containsExactly(1L));
+        assertThat(convergeAndListPostingIds()).containsExactly(1L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deferredRepeatAddsItsSenderOnce(boolean isFirstCopyLogged) {
+        venue.setIsolated(c.site, true);
+        cancelAll(a, CANCEL_ID, SENDER_ID);
+        cancelAll(a, CANCEL_ID + 1, SENDER_ID);
+        c.stamping = isFirstCopyLogged;
+        for (long senderId : List.of(NO_SENDER, SENDER_ID, SENDER_ID)) {
+            c.commit(c.commands.writeMassCancel(DEALER, CANCEL_ID + 1, ALL_INSTRUMENTS, false, 1, senderId));
+            c.stamping = false;
+        }
+        assertThat(c.engine.getMemory().deferredCancels().getCount()).isEqualTo(isFirstCopyLogged ? 1 : 2);
+        c.stamping = true;
+        c.offer(1, 90);
+
+        assertThat(convergeAndListPostingIds()).containsExactly(1L);
     }
 
     @Test
@@ -149,7 +159,7 @@ class MassCancelArrivalTest extends ThreeSiteFixture {
     }
 
     @Test
-    void fullDeferralQueueRefusesAMassCancel() {
+    void fullDeferralQueueTakesAMassCancelThatTheLeaderHasAdmitted() {
         TestSite site = new TestSite(SMALL_SITE);
         site.stamping = false;
 
@@ -157,7 +167,8 @@ class MassCancelArrivalTest extends ThreeSiteFixture {
             cancelAll(site, CANCEL_ID + index, NO_SENDER);
         }
 
-        assertThat(site.refusals).containsExactly(Reason.OVERLOADED);
+        assertThat(site.refusals).isEmpty();
+        assertThat(site.deferredCancelIds).hasSize(SMALL_SITE.maxLiveRows() + 1);
     }
 
     @Test

@@ -5,6 +5,7 @@ import static dev.mulberry.engine.state.Table.NO_ROW;
 import dev.mulberry.engine.ledger.Request;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.legacy.DeferralAges;
+import dev.mulberry.engine.site.Controls;
 import dev.mulberry.engine.state.KeyedRows;
 import dev.mulberry.engine.state.RequestRows;
 import dev.mulberry.engine.state.RowMeter;
@@ -48,6 +49,11 @@ public final class DeferredCancels {
     /** An index of the mass cancels in {@link #queue}, by scope and request id. */
     private final KeyedRows massCancelIds;
 
+    /** The same for those with a sender, from {@link MassCancels#SENDER_REPEAT_RULES_VERSION}. */
+    private final KeyedRows idsWithSender;
+
+    private final Controls controls;
+
     /** An index of the rows of {@link #KIND_WITHDRAWAL}, by target. */
     private final KeyedRows withdrawalTargets;
 
@@ -55,6 +61,8 @@ public final class DeferredCancels {
         StateStore store = state.store();
         queue = new RowQueue(store, "deferredCancels.queue", AGE_COLUMNS + DeferralAges.COLUMN_COUNT);
         massCancelIds = new KeyedRows(store, "deferredCancels.massCancelIds", KeyedRows.createLayout());
+        idsWithSender = new KeyedRows(store, "deferredCancels.idsWithSender", KeyedRows.createLayout());
+        controls = state.controls();
         withdrawalTargets = new KeyedRows(store, "deferredCancels.withdrawalTargets", KeyedRows.createLayout());
         meter = store.getRowMeter();
         meter.addPool(queue, row -> queue.getInt(row, ACCOUNT_ID));
@@ -105,6 +113,14 @@ public final class DeferredCancels {
     void appendMassCancel(Request copy) {
         queue.set(appendRow(KIND_MASS_CANCEL, copy), SENDER_ID, copy.senderId);
         addMassCancelId(copy.accountId, copy.requestId, copy.instrumentId);
+        if (copy.senderId != AppliedMassCancels.NO_SENDER
+                && controls.getRulesVersion() >= MassCancels.SENDER_REPEAT_RULES_VERSION) {
+            idsWithSender.insertRow(RequestRows.packIds(copy.accountId, copy.instrumentId), copy.requestId);
+        }
+    }
+
+    boolean containsCopyWithSender(Request copy) {
+        return findIdWithSender(copy) != NO_ROW;
     }
 
     /** Returns whether a copy of the mass cancel is queued. */
@@ -136,6 +152,9 @@ public final class DeferredCancels {
         loadRow(row, cancel);
         if (kind == KIND_MASS_CANCEL) {
             removeMassCancelId(cancel.accountId, cancel.requestId, cancel.instrumentId);
+            if (cancel.senderId != AppliedMassCancels.NO_SENDER && containsCopyWithSender(cancel)) {
+                idsWithSender.deleteRow(findIdWithSender(cancel));
+            }
         } else if (kind == KIND_WITHDRAWAL) {
             withdrawalTargets.deleteRow(findWithdrawalTarget(cancel));
         }
@@ -157,6 +176,10 @@ public final class DeferredCancels {
         if (row != NO_ROW) {
             massCancelIds.deleteRow(row);
         }
+    }
+
+    private int findIdWithSender(Request copy) {
+        return idsWithSender.findRow(RequestRows.packIds(copy.accountId, copy.instrumentId), copy.requestId);
     }
 
     private int findWithdrawalTarget(Request cancel) {

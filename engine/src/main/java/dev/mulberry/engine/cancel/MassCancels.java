@@ -24,10 +24,14 @@ import java.util.function.Consumer;
  * imported posting whose own site lacked it. No decision reads a clock.
  *
  * <p>A site logs a first copy that is not an import. Its log therefore shows which of its postings follow the mass
- * cancel, and the mass cancel holds even if the site that first accepted it is lost.
+ * cancel, and the mass cancel holds even if the site that first accepted it is lost. It also logs the first repeat that
+ * names the sender, which then supersedes that sender's lower ids.
  */
 public final class MassCancels {
     public static final int FIRST_RULES_VERSION = 6;
+
+    /** From this version, a repeat records its sender, and only the leader refuses a client's copy. */
+    public static final int SENDER_REPEAT_RULES_VERSION = 7;
 
     /** The request id of a mass cancel command that no client sent. See {@link AccountWithdrawals}. */
     public static final long UNSOLICITED = Long.MAX_VALUE;
@@ -76,9 +80,14 @@ public final class MassCancels {
                 || deferredCancels.containsCopy(copy)
                 || (ageMillis > 0 && ids.mayBeEvicted(copy.accountId, copy.requestId))) {
             listener.onDuplicate(copy.accountId, copy.requestId, copy.instrumentId, /* firstEventIndex= */ 0);
+            // A first copy with a known id is another sender's.
+            if (ageMillis != AGE_OF_FIRST_COPY && (addsSender(copy) || addsSenderToDeferredCopy(copy))) {
+                logOrDeferCopy(copy);
+            }
         } else if (log.canAppend() || isSuperseded(copy)) {
             logIfUnknown(copy);
-        } else if (deferredCancels.isFull()) {
+        } else if (deferredCancels.isFull() && !hasSenderRepeats()) {
+            // Requests behind it in the log could run before its retry, which would end them.
             listener.onRefused(copy.accountId, copy.requestId, copy.instrumentId, Reason.OVERLOADED);
         } else {
             deferredCancels.appendMassCancel(copy);
@@ -139,9 +148,12 @@ public final class MassCancels {
         return isFirstCopy;
     }
 
-    /** Logs {@code copy} unless its mass cancel is known. A deferred one can have become known by an import. */
+    /**
+     * Logs {@code copy} unless its mass cancel and its sender are known. A deferred one can have become known by an
+     * import.
+     */
     public void logIfUnknown(Request copy) {
-        if (!isKnown(copy)) {
+        if (!isKnown(copy) || addsSender(copy)) {
             int accountId = copy.accountId == Withdrawals.ALL_ACCOUNTS ? Event.NO_ID : copy.accountId;
             log.append(log.beginAnswer(EventType.MASS_CANCEL_APPLIED, accountId, copy.requestId, copy.instrumentId)
                     .set(EventField.SENDER_ID, copy.senderId));
@@ -212,9 +224,27 @@ public final class MassCancels {
     private void logOrDeferCopy(Request copy) {
         if (log.canAppend()) {
             logIfUnknown(copy);
-        } else {
+        } else if (!deferredCancels.containsCopyWithSender(copy)) {
             deferredCancels.appendMassCancel(copy);
         }
+    }
+
+    /** Returns whether this site has the mass cancel of {@code copy} only without a sender. */
+    private boolean addsSender(Request copy) {
+        int scope = scopes.findScope(copy.accountId, copy.instrumentId);
+        return hasSenderRepeats()
+                && copy.senderId != NO_SENDER
+                && applied.containsId(scope, copy.requestId)
+                && applied.findSenderId(scope, copy.requestId) == NO_SENDER
+                && !isSuperseded(copy);
+    }
+
+    private boolean addsSenderToDeferredCopy(Request copy) {
+        return hasSenderRepeats() && copy.senderId != NO_SENDER && deferredCancels.containsCopy(copy);
+    }
+
+    private boolean hasSenderRepeats() {
+        return state.controls().getRulesVersion() >= SENDER_REPEAT_RULES_VERSION;
     }
 
     private boolean isKnown(Request copy) {

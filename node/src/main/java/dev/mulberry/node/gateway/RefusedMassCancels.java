@@ -13,14 +13,21 @@ final class RefusedMassCancels {
     private static final int MAX_ID_COUNT = 1024;
 
     private final LongHashSet requestIds = new LongHashSet();
+
+    /** Set if {@link #requestIds} lacks an id. Only the timeout then ends the refusals. */
+    private boolean hasOverflowed;
+
     private long deadlineNanos = Long.MIN_VALUE;
 
     void addRefusal(long requestId, long nowNanos) {
         if (nowNanos >= deadlineNanos) {
             requestIds.clear();
+            hasOverflowed = false;
         }
         if (requestIds.size() < MAX_ID_COUNT) {
             requestIds.add(requestId);
+        } else {
+            hasOverflowed |= !requestIds.contains(requestId);
         }
         deadlineNanos = nowNanos + RETRY_TIMEOUT_NANOS;
     }
@@ -30,6 +37,6 @@ final class RefusedMassCancels {
     }
 
     boolean blocksRequest(long arrivalNanos) {
-        return !requestIds.isEmpty() && arrivalNanos < deadlineNanos;
+        return (hasOverflowed || !requestIds.isEmpty()) && arrivalNanos < deadlineNanos;
     }
 }

@@ -51,6 +51,22 @@ class RefusedMassCancelTest extends VenueFixture {
     }
 
     @Test
+    void postIsRefusedBeforeTheLastOfManyRetries() {
+        dealer.sendTogether(() -> LongStream.range(0, 1100).forEach(index -> sendMassCancel(MASS_CANCEL_ID + index)));
+        venue.runMillis(200);
+        assertThat(dealer.reasons).hasSize(1100);
+        dealer.reasons.clear();
+        leader.getNodeContext().getDisk().setDiskNearlyFull(false);
+
+        dealer.sendTogether(() -> LongStream.range(0, 1099).forEach(index -> sendMassCancel(MASS_CANCEL_ID + index)));
+        venue.runMillis(200);
+        dealer.post(MASS_CANCEL_ID + 1100, INSTRUMENT_ID, 30);
+        venue.runMillis(30);
+
+        assertThat(dealer.reasons).containsExactly(Reason.OVERLOADED);
+    }
+
+    @Test
     void postRunsOnceTheRetryHasTimedOut() {
         refuseMassCancelAndFreeDisk();
         venue.runMillis((int) TimeUnit.NANOSECONDS.toMillis(RefusedMassCancels.RETRY_TIMEOUT_NANOS));

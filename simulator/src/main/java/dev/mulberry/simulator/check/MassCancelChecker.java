@@ -55,6 +55,9 @@ final class MassCancelChecker {
     void recordSend(int accountId, Request request, long sessionId) {
         RequestKey key = new RequestKey(accountId, request.requestId());
         model.recordSend(key, sessionId);
+        if (model.hasSeveralSessions(key)) {
+            recordResend(key);
+        }
         if (request instanceof MassCancel) {
             massCancelRequests.add(key);
         }
@@ -194,7 +197,8 @@ final class MassCancelChecker {
     }
 
     /**
-     * A session repeats its mass cancels before its next request. Another process's copy of either has no such order.
+     * A session repeats its latest mass cancel of each scope before its next request. Another process's copy of that
+     * request has no such order, and no site can attribute its copy of an earlier mass cancel to the session.
      */
     private boolean mustSpareInSession(RequestKey cancel, RequestKey target) {
         Start start = model.findStart(target).orElseThrow();
@@ -205,12 +209,12 @@ final class MassCancelChecker {
                         .allMatch(massCancel -> !model.mayEndBeyondLimits(massCancel, start)
                                 && massCancel.copies.stream()
                                         .map(CommittedEvent::event)
-                                        .allMatch(MassCancelChecker::hasSender));
+                                        .allMatch(copy -> copy.getType() == EventType.MASS_CANCEL_APPLIED
+                                                && (hasSender(copy) || !model.isReplacedBefore(massCancel, target))));
     }
 
     private static boolean hasSender(Event copy) {
-        return copy.getType() == EventType.MASS_CANCEL_APPLIED
-                && copy.get(EventField.SENDER_ID) != Protocol.NO_SENDER_ID;
+        return copy.get(EventField.SENDER_ID) != Protocol.NO_SENDER_ID;
     }
 
     /**

@@ -118,6 +118,10 @@ final class MassCancelModel {
         sends.computeIfAbsent(request, _ -> new ArrayList<>()).add(new Send(sessionId, ++sequence));
     }
 
+    boolean hasSeveralSessions(RequestKey request) {
+        return streamSends(request).map(Send::sessionId).distinct().count() > 1;
+    }
+
     /** A shard that has evicted ids may accept and ignore a repeat. */
     void recordAcceptance(ViewKey viewKey, Scope scope, long id) {
         if (!getView(viewKey).hasEvictedIds) {
@@ -223,6 +227,12 @@ final class MassCancelModel {
      */
     boolean precedesInSession(RequestKey request, long massCancelId) {
         return streamSends(request).limit(1).anyMatch(send -> precedesMassCancel(request, send, massCancelId));
+    }
+
+    /** Returns whether the session of {@code massCancel} sent another of its scope between it and {@code request}. */
+    boolean isReplacedBefore(MassCancel massCancel, RequestKey request) {
+        return massCancelsByScope.getOrDefault(massCancel.scope, Map.of()).values().stream()
+                .anyMatch(later -> isSentBefore(massCancel.send, later.send) && later.id < request.requestId());
     }
 
     /**

@@ -107,6 +107,30 @@ class MassCancelCheckerTest {
     }
 
     @Test
+    void onlyAResendByALaterSessionMayPrecedeTheMassCancelOfAClosedOne() {
+        logMassCancel(SITE_A, 1, SESSION, SESSION);
+        checker.recordSend(DEALER, Post.offer(POSTING_ID, BOND, 100, 10), SESSION);
+        checker.recordSend(DEALER, Post.offer(POSTING_ID, BOND, 100, 10), SESSION);
+        logPosting(SITE_B);
+        assertThatThrownBy(() -> logCancel(1)).hasMessageContaining("its session sent after that mass cancel");
+
+        checker.recordSend(DEALER, Post.offer(POSTING_ID, BOND, 100, 10), SESSION + 1);
+        logCancel(1);
+    }
+
+    @Test
+    void copyWithoutASenderExcusesOnlyAMassCancelThatTheSessionNoLongerRepeats() {
+        logMassCancel(SITE_A, 1, SESSION, SESSION);
+        logMassCancel(SITE_C, 1, SESSION + 1, NO_SENDER);
+        checker.recordSend(DEALER, Post.offer(POSTING_ID, BOND, 100, 10), SESSION);
+        logPosting(SITE_B);
+        assertThatThrownBy(() -> logCancel(1)).hasMessageContaining("its session sent after that mass cancel");
+
+        logMassCancel(SITE_A, 2, SESSION, SESSION);
+        logCancel(1);
+    }
+
+    @Test
     void laterMassCancelSupersedesOnlyCopiesOfItsSender() {
         logMassCancel(SITE_A, 1, SESSION, SESSION);
         logMassCancel(SITE_A, 2, SESSION + 1, SESSION + 1);
