@@ -63,6 +63,8 @@ describes its own time. The [manual](../docs/README.md) describes today's produc
 | [Where do replicas and leaders go?](decisions/placement.md) | The control leader surveys, plans a few steps and stores nothing | Yes |
 | [How is a dead node noticed?](decisions/failure-detection.md) | By 85 ms of silence, or by sockets that close before a killed process has freed its memory | Yes |
 | **Storage** | | |
+| [Which events does a replica hold?](decisions/history-coverage.md) | A replica with a gap compares its ranges with the other members', and readiness, placement and the fetch use that answer | Yes |
+| [How large may a cache or queue be?](decisions/heap-budget.md) | Each is a part of the heap | Yes |
 | [How many write-ahead logs?](decisions/write-ahead-log.md) | One per node, in recycled files | Yes |
 | [Which thread writes the log?](decisions/log-io-uring.md) | Optionally the shard loop, through io_uring | Yes |
 | [How is history indexed?](decisions/history-files.md) | By its file names | Yes |
@@ -101,6 +103,7 @@ describes its own time. The [manual](../docs/README.md) describes today's produc
 | [Can one account delay another?](decisions/account-fairness.md) | The account with the least work is served first | Yes |
 | [How is a slow fill explained?](decisions/flight-recorder.md) | Each loop always records its delays, and `bench` joins them by event index | Yes |
 | **Clients** | | |
+| [Where may a resend start?](decisions/resend-site.md) | Only at the request's first site. Any other resolves it | Yes |
 | [How do sessions leave a failed node?](decisions/client-failover.md) | Over standby connections | Revised by the next row and by failure detection |
 | [Can a client skip the gateway's hop?](decisions/direct-to-leader.md) | With one session per leading node | Yes |
 | [Which request ids does `bench` send?](decisions/bench-request-ids.md) | The client library's, translated back after the run | Yes |
