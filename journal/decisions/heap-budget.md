@@ -11,6 +11,7 @@
 | Entries for followers that lag | 1/8 | 320 MiB | 32 MiB |
 | Import queues, guaranteed | 1/16 | 1.25 MiB for each log | 128 KiB |
 | Import queues, borrowed | 1/16 | 160 MiB | 16 MiB |
+| Unwritten log records | At most 1/8 | 8 MiB for each shard loop | The same, for at most 4 loops |
 | Clients | 5/16 | 800 MiB | 80 MiB |
 
 Unapplied imports, pooled batches and batches that wait for a control change each take at most half of a queue's guarantee. The parts are limits, and no known load reaches them all at once.

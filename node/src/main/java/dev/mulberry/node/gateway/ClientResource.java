@@ -15,9 +15,6 @@ enum ClientResource {
     /** A smaller heap, which only a simulated node has, gets the limits of this one. */
     private static final long MIN_HEAP_BYTES = 256L << 20;
 
-    /** A single session's history pages need several megabytes. */
-    private static final long MIN_BUFFER_BYTES = 8L << 20;
-
     private final String description;
     private final int heapDivisor;
     private final int unitBytes;
@@ -35,19 +32,16 @@ enum ClientResource {
     }
 
     long getLoopLimit(NodeSettings settings) {
-        return Math.max(getLoopShare(settings), getAccountLimit(settings));
+        return Math.max(MIN_HEAP_BYTES, settings.heapBytes()) / settings.gatewayLoopCount() / heapDivisor / unitBytes;
     }
 
     long getAccountLimit(NodeSettings settings) {
-        return Math.max(this == BUFFERS ? MIN_BUFFER_BYTES : 0, getLoopShare(settings) / accountDivisor);
+        long minUnits = this == BUFFERS ? ((long) NodeSettings.MIN_HEAP_MEBIBYTES_PER_LOOP << 20) / heapDivisor : 0;
+        return Math.max(minUnits, getLoopLimit(settings) / accountDivisor);
     }
 
     /** Returns the units that {@code lengthBytes} take beyond the first. */
     int countExtraUnits(int lengthBytes) {
         return lengthBytes / unitBytes;
-    }
-
-    private long getLoopShare(NodeSettings settings) {
-        return Math.max(MIN_HEAP_BYTES, settings.heapBytes()) / settings.gatewayLoopCount() / heapDivisor / unitBytes;
     }
 }

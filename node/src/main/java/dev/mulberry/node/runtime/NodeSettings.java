@@ -33,6 +33,12 @@ public record NodeSettings(
         boolean compressHistory) {
     public static final long DEFAULT_HEAP_BYTES = 2560L << 20;
 
+    /**
+     * Each loop needs an eighth of this: a shard loop for unwritten log records, and a gateway loop for one session's
+     * history pages.
+     */
+    public static final int MIN_HEAP_MEBIBYTES_PER_LOOP = 64;
+
     /** Takes the engine memory that goes with {@code heapBytes}. */
     public NodeSettings(
             int shardLoopCount,

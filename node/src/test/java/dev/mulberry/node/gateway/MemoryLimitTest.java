@@ -56,10 +56,10 @@ class MemoryLimitTest {
 
     @Test
     void loopsOfASmallHeapShareItsLimits() {
-        NodeSettings manyLoops = new NodeSettings(1, 16, 1 << 20, 1, Duration.ZERO, false, 256 << 20, false);
+        NodeSettings manyLoops = new NodeSettings(1, 4, 1 << 20, 1, Duration.ZERO, false, 256 << 20, false);
 
-        assertThat(16 * ClientResource.COMMANDS.getLoopLimit(manyLoops))
-                .isLessThanOrEqualTo(ClientResource.COMMANDS.getLoopLimit(settings));
+        assertThat(ClientResource.values())
+                .allMatch(resource -> 4 * resource.getLoopLimit(manyLoops) <= resource.getLoopLimit(settings));
         assertThat(ClientResource.BUFFERS.getLoopLimit(manyLoops))
                 .isEqualTo(ClientResource.BUFFERS.getAccountLimit(settings));
     }

@@ -171,8 +171,9 @@ final class ConfigurationReader {
         boolean canWarmUp = coreCount > 1 && heapMebibytes >= MIN_WARM_UP_HEAP_MEBIBYTES;
         return new NodeResources(
                 coreCount,
-                section.getInt("shard_loops", NodeResources.getDefaultShardLoopCount(coreCount), 1, MAX_LOOP_COUNT),
-                section.getInt("gateway_loops", NodeResources.getDefaultGatewayLoopCount(coreCount), 1, MAX_LOOP_COUNT),
+                readLoopCount(section, "shard_loops", NodeResources.getDefaultShardLoopCount(coreCount), heapMebibytes),
+                readLoopCount(
+                        section, "gateway_loops", NodeResources.getDefaultGatewayLoopCount(coreCount), heapMebibytes),
                 section.getBoolean("fast_failure_detection", false),
                 section.getBoolean("memory_holder", true),
                 heapMebibytes,
@@ -183,6 +184,18 @@ final class ConfigurationReader {
                 section.getBoolean("compress_history", false),
                 Duration.ofSeconds(section.getInt("max_warm_up_seconds", canWarmUp ? 90 : 0, 0, 600)),
                 section.getStrings("jvm_options"));
+    }
+
+    private static int readLoopCount(Section section, String key, int defaultCount, int heapMebibytes) {
+        int maxCount = heapMebibytes / NodeSettings.MIN_HEAP_MEBIBYTES_PER_LOOP;
+        int loopCount = section.getInt(key, Math.min(maxCount, defaultCount), 1, MAX_LOOP_COUNT);
+        if (loopCount > maxCount) {
+            throw section.createError(
+                    key,
+                    "must be at most " + maxCount + " with heap_mib = " + heapMebibytes + ", because each loop needs "
+                            + NodeSettings.MIN_HEAP_MEBIBYTES_PER_LOOP + " MiB");
+        }
+        return loopCount;
     }
 
     private static CpuAssignment readCpus(Section section, int loopCount) {

@@ -56,6 +56,16 @@ class ClusterConfigurationTest {
     }
 
     @Test
+    void heapBoundsTheNumberOfLoops() throws IOException {
+        ClusterConfiguration cluster = readText(ONE_SITE + "heap_mib = 256\ncores = 64");
+
+        assertThat(cluster.getNode("a3").resources().gatewayLoopCount()).isEqualTo(4);
+        assertThat(cluster.getNode("a3").resources().shardLoopCount()).isEqualTo(4);
+        assertThatThrownBy(() -> readText(ONE_SITE + "heap_mib = 256\ngateway_loops = 5"))
+                .hasMessageContaining("gateway_loops must be at most 4 with heap_mib = 256");
+    }
+
+    @Test
     void readsARepeatedNtpServerOnce() throws IOException {
         ClusterConfiguration cluster = readText(ONE_SITE + "[cluster]\nntp_servers = ['time', 'TIME', 'time:123']");
 
