@@ -56,7 +56,9 @@ public final class ShardEngine {
                 orders,
                 state.pending(),
                 processor.getHandlers().getDeferredCancelRows(),
-                state.pending()::getTotalRowCount,
+                state.withdrawals().getScopes(),
+                () -> state.pending().getTotalRowCount()
+                        + processor.getHandlers().getAppliedMassCancels().getMeteredRowCount(),
                 state.requests()::getCount);
     }
 

@@ -4,6 +4,7 @@ import static dev.mulberry.engine.CommandWriter.AGE_OF_FIRST_COPY;
 import static dev.mulberry.protocol.Protocol.ALL_INSTRUMENTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.engine.cancel.MassCancels;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
@@ -385,6 +386,50 @@ class MassCancelArrivalTest extends ThreeSiteFixture {
         assertThat(site.engine.getMemory().meter().getAccountRowCount(DEALER))
                 .as("two rows for each retained scope")
                 .isEqualTo(128);
+    }
+
+    @Test
+    void finishedScopesOfAllInstrumentsTakeNoRowsAndKeepTheirSenders() {
+        TestVenue smallVenue = createSmallVenue();
+        TestSite site = smallVenue.getSite(0);
+        cancelAll(site, CANCEL_ID, SENDER_ID);
+        for (int accountId = 100; accountId < 400; accountId++) {
+            site.commit(site.commands.writeMassCancel(accountId, CANCEL_ID, ALL_INSTRUMENTS));
+        }
+        site.commit(site.commands.writeMassCancel(400, MassCancels.UNSOLICITED, ALL_INSTRUMENTS));
+        cancelAll(site, CANCEL_ID + 2, SENDER_ID);
+        smallVenue.advance(5000);
+        assertThat(smallVenue.getSites())
+                .allMatch(each -> each.engine.getMemory().meter().getLiveRowCount() <= 2);
+        site.commit(site.commands.writeMassCancel(400, CANCEL_ID, INSTRUMENT));
+        smallVenue.advance(5000);
+        assertThat(site.engine.getMemory().meter().getAccountRowCount(DEALER)).isZero();
+
+        site.restartFromSnapshot();
+        site.offer(1, 90);
+        cancelAll(site, CANCEL_ID + 1, SENDER_ID);
+
+        assertThat(site.engine.getQueries().isFillable(DEALER, 1, INSTRUMENT)).isTrue();
+    }
+
+    @Test
+    void scopesOfAPartitionStayUntilTheHealAndAreThenFreed() {
+        TestVenue smallVenue = createSmallVenue();
+        TestSite site = smallVenue.getSite(0);
+        smallVenue.setIsolated(2, true);
+        for (int instrumentId = 0; instrumentId < 200; instrumentId++) {
+            site.commit(site.commands.writeMassCancel(DEALER, CANCEL_ID + instrumentId, instrumentId));
+        }
+        smallVenue.advance(5000);
+        assertThat(site.engine.getMemory().meter().getLiveRowCount()).isEqualTo(400);
+
+        smallVenue.setIsolated(2, false);
+        smallVenue.advance(5000);
+        assertThat(site.engine.getMemory().meter().getLiveRowCount()).isEqualTo(128);
+        smallVenue.advance(60_000);
+        site.commit(site.commands.writeMassCancel(DEALER, CANCEL_ID + 200, 0));
+        smallVenue.advance(5000);
+        assertThat(site.engine.getMemory().meter().getLiveRowCount()).isEqualTo(2);
     }
 
     @Test

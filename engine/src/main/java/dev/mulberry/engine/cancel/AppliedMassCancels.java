@@ -15,6 +15,7 @@ import dev.mulberry.engine.state.RowMeter;
 import dev.mulberry.engine.state.SmallTable;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.Table;
+import dev.mulberry.protocol.Protocol;
 import org.agrona.collections.LongLongConsumer;
 
 /**
@@ -35,7 +36,7 @@ public final class AppliedMassCancels implements Withdrawals.ScopeAttachment {
     /** In place of a request id. */
     static final long NO_MASS_CANCEL = 0;
 
-    private static final int RETAINED_SLOTS_PER_SCOPE = 8;
+    static final int RETAINED_SLOTS_PER_SCOPE = 8;
 
     /** Bounds what a scan sends ahead for one scope. Older mass cancels arrive in the log. */
     private static final int MAX_VISITED_SLOT_COUNT = 64;
@@ -58,6 +59,7 @@ public final class AppliedMassCancels implements Withdrawals.ScopeAttachment {
     private final KeyedRows rows;
     private final Table table;
     private final MassCancelSlots slots;
+    private final FinishedMassCancels finished;
     private final OriginLogs logs;
     private final Membership membership;
 
@@ -69,6 +71,7 @@ public final class AppliedMassCancels implements Withdrawals.ScopeAttachment {
         rows = new KeyedRows(store, "appliedMassCancels", LAYOUT);
         table = rows.getTable();
         slots = new MassCancelSlots(store, MassCancelIds.computeCapacity(state.settings()));
+        finished = new FinishedMassCancels(store);
         scopes = state.withdrawals().getScopes();
         meter = store.getRowMeter();
         meter.addPool(rows, row -> scopes.getAccountId((int) rows.getFirstKey(row)));
@@ -80,6 +83,19 @@ public final class AppliedMassCancels implements Withdrawals.ScopeAttachment {
     /** Returns whether a slot of {@code scope}, which may be {@code NO_ROW}, has {@code requestId}. */
     public boolean containsId(int scope, long requestId) {
         return slots.findById(scope, requestId) != NO_ROW;
+    }
+
+    /** Returns the rows that all scopes take, here and in {@link CancelScopes}. Any thread may call it. */
+    public int getMeteredRowCount() {
+        return rows.getCount() + scopes.getCount();
+    }
+
+    FinishedMassCancels getFinished() {
+        return finished;
+    }
+
+    int countSlots(int scope) {
+        return slots.countSlots(scope);
     }
 
     /** Returns the sender in the slot of {@code requestId}, or {@link #NO_SENDER}. */
@@ -187,7 +203,9 @@ public final class AppliedMassCancels implements Withdrawals.ScopeAttachment {
     @Override
     public boolean awaitsAcknowledgement(int scope) {
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
-            if (Sites.contains(membership.getLoggingSites(), site) && findMissingId(scope, site) != NO_MASS_CANCEL) {
+            if (Sites.contains(membership.getLoggingSites(), site)
+                    && (findMissingId(scope, site) != NO_MASS_CANCEL
+                            || scopes.findUnacknowledgedWatermark(scope, site) != 0)) {
                 return true;
             }
         }
@@ -199,7 +217,16 @@ public final class AppliedMassCancels implements Withdrawals.ScopeAttachment {
         int row = findRow(scope);
         if (row != NO_ROW) {
             while (slots.countSlots(scope) > 0) {
-                slots.deleteSlot(slots.findOldest(scope));
+                int slot = slots.findOldest(scope);
+                // The negative id of a disable is never forgotten.
+                if (scopes.getInstrumentId(scope) == Protocol.ALL_INSTRUMENTS && slots.getRequestId(slot) > 0) {
+                    finished.addMassCancel(
+                            scopes.getAccountId(scope),
+                            slots.getRequestId(slot),
+                            slots.getSenderId(slot),
+                            findOrigins(slot));
+                }
+                slots.deleteSlot(slot);
             }
             rows.deleteRow(row);
             meter.addRows(scopes.getAccountId(scope), -1);
@@ -249,14 +276,18 @@ public final class AppliedMassCancels implements Withdrawals.ScopeAttachment {
         }
     }
 
-    private void overflowOldestSlot(int scope) {
-        int slot = slots.findOldest(scope);
+    private int findOrigins(int slot) {
         int origins = Sites.EMPTY_SET;
         for (int origin = 0; origin < MAX_SITE_COUNT; origin++) {
             origins |= slots.getCopyIndex(slot, origin) > 0 ? Sites.toSet(origin) : Sites.EMPTY_SET;
         }
+        return origins;
+    }
+
+    private void overflowOldestSlot(int scope) {
+        int slot = slots.findOldest(scope);
         int row = findRow(scope);
-        int overflowSlot = origins - 1;
+        int overflowSlot = findOrigins(slot) - 1;
         table.set(row, OVERFLOW_IDS + overflowSlot, slots.getRequestId(slot));
         for (int origin = 0; origin < MAX_SITE_COUNT; origin++) {
             int column = getOverflowColumn(overflowSlot, origin);

@@ -42,6 +42,7 @@ public final class MassCancels {
     private final ShardState state;
     private final CancelScopes scopes;
     private final AppliedMassCancels applied;
+    private final FinishedMassCancels finished;
     private final MassCancelIds ids;
     private final EventLog log;
     private final WithdrawalSweep sweep;
@@ -60,6 +61,7 @@ public final class MassCancels {
         this.state = state;
         scopes = state.withdrawals().getScopes();
         this.applied = applied;
+        finished = applied.getFinished();
         this.ids = ids;
         this.log = log;
         this.sweep = sweep;
@@ -98,6 +100,9 @@ public final class MassCancels {
     /** Returns whether the id of {@code copy} has a slot with another sender. */
     public boolean hasIdOfOtherSender(Request copy) {
         long senderId = applied.findSenderId(scopes.findScope(copy.accountId, copy.instrumentId), copy.requestId);
+        if (senderId == NO_SENDER) {
+            senderId = finished.findSenderId(copy.accountId, copy.instrumentId, copy.requestId);
+        }
         return senderId != NO_SENDER && senderId != copy.senderId;
     }
 
@@ -254,6 +259,7 @@ public final class MassCancels {
     /** A scope's slots outlast any number of mass cancels of other scopes. */
     private boolean containsId(Request copy) {
         return applied.containsId(scopes.findScope(copy.accountId, copy.instrumentId), copy.requestId)
+                || finished.containsId(copy.accountId, copy.instrumentId, copy.requestId)
                 || ids.containsId(copy.accountId, copy.requestId, copy.instrumentId)
                 || rules5MassCancels.containsId(copy.accountId, copy.requestId, copy.instrumentId);
     }
@@ -262,7 +268,8 @@ public final class MassCancels {
     private boolean isOvertakenByResend(Request copy) {
         int scope = scopes.findScope(copy.accountId, copy.instrumentId);
         return findLatestIdOfSender(copy) == copy.requestId
-                && !applied.hasLoggedCopy(scope, state.getLocalSite(), copy.requestId);
+                && !applied.hasLoggedCopy(scope, state.getLocalSite(), copy.requestId)
+                && !finished.hasLoggedCopy(copy.accountId, copy.instrumentId, state.getLocalSite(), copy.requestId);
     }
 
     private boolean isSuperseded(Request copy) {
@@ -270,7 +277,9 @@ public final class MassCancels {
     }
 
     private long findLatestIdOfSender(Request copy) {
-        return applied.findLatestId(scopes.findScope(copy.accountId, copy.instrumentId), copy.senderId);
+        return Math.max(
+                applied.findLatestId(scopes.findScope(copy.accountId, copy.instrumentId), copy.senderId),
+                finished.findLatestId(copy.accountId, copy.instrumentId, copy.senderId));
     }
 
     private static long toCancelId(long requestId) {

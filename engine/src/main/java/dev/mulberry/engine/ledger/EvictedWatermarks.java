@@ -3,6 +3,7 @@ package dev.mulberry.engine.ledger;
 import dev.mulberry.engine.state.RecentTable;
 import dev.mulberry.engine.state.Scalar;
 import dev.mulberry.engine.state.StateStore;
+import dev.mulberry.protocol.Protocol;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -37,6 +38,7 @@ final class EvictedWatermarks {
 
     boolean mayCoverOrder(int accountId, int instrumentId, long timestamp, long wallNanos) {
         return timestamp < watermarks.find(accountId, instrumentId)
+                || timestamp < watermarks.find(accountId, Protocol.ALL_INSTRUMENTS)
                 || Math.max(timestamp, wallNanos - MAX_REPLACEMENT_DELAY_NANOS) < droppedWatermark.get();
     }
 }

@@ -19,6 +19,8 @@ import java.util.List;
 public final class Withdrawals {
     public static final int FIRST_RULES_VERSION = 4;
 
+    public static final int BACKGROUND_EVICTION_RULES_VERSION = 7;
+
     /** In place of an account id, stands for the close. */
     public static final int ALL_ACCOUNTS = Integer.MAX_VALUE;
 
@@ -52,6 +54,8 @@ public final class Withdrawals {
     /** Orders below this timestamp have expired with a close. */
     private final Scalar closeWatermark;
 
+    private boolean evictionDue;
+
     Withdrawals(StateStore store, CancelScopes scopes, Postings postings, Controls controls, EngineSettings settings) {
         this.scopes = scopes;
         this.postings = postings;
@@ -64,6 +68,7 @@ public final class Withdrawals {
         store.addMergedTable("withdrawals.postedTimestamps", postings.getTable(), Postings.POSTED_TIMESTAMP, 1);
         unsweptAccounts = new IntMap(store, "withdrawals.unsweptAccounts");
         closeWatermark = store.createScalar("withdrawals.closeCutoff");
+        store.addScalar("withdrawals.evictionDue", () -> evictionDue ? 1 : 0, value -> evictionDue = value != 0);
         closeWatermarks = new CloseWatermarks(store, postings);
     }
 
@@ -147,7 +152,17 @@ public final class Withdrawals {
         unsweptAccounts.put(accountId, unswept ? 1 : 0);
     }
 
+    /** Returns whether a scope has been used since {@link #setEvictionDue} cleared this. */
+    public boolean isEvictionDue() {
+        return evictionDue;
+    }
+
+    public void setEvictionDue(boolean isDue) {
+        evictionDue = isDue;
+    }
+
     public int findOrCreateScope(int accountId, int instrumentId) {
+        evictionDue |= controls.getRulesVersion() >= BACKGROUND_EVICTION_RULES_VERSION;
         int scope = scopes.findScope(accountId, instrumentId);
         if (scope != NO_ROW) {
             return scope;
@@ -187,15 +202,25 @@ public final class Withdrawals {
         return scopes.coversEvent(scope, site, timestamp, onlyIfAcceptedHere) ? scope : NO_ROW;
     }
 
-    /** A scope of all instruments stays, so that no other account can evict its recent ids. */
+    /** Leaves a scope of all instruments to {@code ScopeEvictor}. */
     private void evictNextScope() {
         if (!evictionScan.isActive()) {
             evictionScan.restart();
         }
         int scope = evictionScan.takeNextRow();
-        if (scope != NO_ROW
-                && scopes.getInstrumentId(scope) != Protocol.ALL_INSTRUMENTS
-                && !isUnswept(scopes.getAccountId(scope))
+        if (scope != NO_ROW && scopes.getInstrumentId(scope) != Protocol.ALL_INSTRUMENTS) {
+            evictIfFinished(scope);
+        }
+    }
+
+    /** Returns the number of scopes beyond which each new one evicts others. */
+    public int getRetainedScopeCount() {
+        return retainedScopeCount;
+    }
+
+    /** Deletes {@code scope} unless it withdraws a row that is unswept, or may yet be imported. */
+    public void evictIfFinished(int scope) {
+        if (!isUnswept(scopes.getAccountId(scope))
                 && !scopes.getRules5Scopes().awaitsAcknowledgement(scope)
                 && attachments.stream().noneMatch(attachment -> attachment.awaitsAcknowledgement(scope))) {
             if (controls.getRulesVersion() >= EVICTED_WATERMARK_RULES_VERSION) {

@@ -5,6 +5,7 @@ import static dev.mulberry.engine.state.Table.NO_ROW;
 import dev.mulberry.engine.cancel.Cancels;
 import dev.mulberry.engine.cancel.DeferredCancels;
 import dev.mulberry.engine.cancel.OperatorWithdrawals;
+import dev.mulberry.engine.cancel.ScopeEvictor;
 import dev.mulberry.engine.cancel.WithdrawalSweep;
 import dev.mulberry.engine.cancel.WithdrawnRows;
 import dev.mulberry.engine.ledger.PendingRequests;
@@ -42,6 +43,7 @@ public final class RequestScheduler {
     private final OperatorWatermarks operatorWatermarks;
     private final WithdrawalSweep sweep;
     private final DeferredCancels deferredCancels;
+    private final ScopeEvictor scopeEvictor;
     private final WithdrawnRows withdrawnRows;
     private final RemoteOrders remoteOrders;
     private final RowScan postingScan;
@@ -70,6 +72,7 @@ public final class RequestScheduler {
         operatorWatermarks = handlers.getOperatorWatermarks();
         sweep = handlers.getSweep();
         deferredCancels = handlers.getDeferredCancels();
+        scopeEvictor = new ScopeEvictor(state, handlers.getAppliedMassCancels(), deferredCancels);
         withdrawnRows = handlers.getWithdrawnRows();
         remoteOrders = handlers.getRemoteOrders();
         rareWorkSignal = handlers.getWorkSignal();
@@ -206,7 +209,9 @@ public final class RequestScheduler {
     private long getNextShardScanNanos() {
         return (mayHaveRareWork() && hasActiveScan()) || hasUnscannedTransition()
                 ? 0
-                : Math.min(maintenance.getNextScanNanos(), state.requests().getIdleEvictionNanos());
+                : Math.min(
+                        Math.min(maintenance.getNextScanNanos(), scopeEvictor.getNextStepNanos()),
+                        state.requests().getIdleEvictionNanos());
     }
 
     private void runShardScanStep() {
@@ -224,10 +229,12 @@ public final class RequestScheduler {
             remoteOrders.runScanStep();
         } else if (bookScan.isActive()) {
             state.books().markReplenished(bookScan.takeNextRow());
-        } else if (maintenance.getNextScanNanos() > state.clock().getShardTimeNanos()) {
-            state.budget().spendRows(ROWS_PER_EVICTED_REQUEST * state.requests().evictExpired());
-        } else {
+        } else if (maintenance.getNextScanNanos() <= state.clock().getShardTimeNanos()) {
             restartScans();
+        } else if (scopeEvictor.getNextStepNanos() <= state.clock().getShardTimeNanos()) {
+            scopeEvictor.runStep();
+        } else {
+            state.budget().spendRows(ROWS_PER_EVICTED_REQUEST * state.requests().evictExpired());
         }
     }
 

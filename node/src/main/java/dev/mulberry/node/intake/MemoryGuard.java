@@ -11,6 +11,7 @@ import dev.mulberry.engine.command.PostCommandDecoder;
 import dev.mulberry.engine.state.RowPool;
 import dev.mulberry.node.runtime.EngineMemoryBudget;
 import dev.mulberry.node.runtime.EngineMemoryBudget.Verdict;
+import dev.mulberry.protocol.Protocol;
 import org.agrona.DirectBuffer;
 
 /**
@@ -115,6 +116,14 @@ public final class MemoryGuard {
             liveScopes.clear();
         }
         Verdict verdict = checkCancelRow(accountId, deferredCancels, /* extraRowCount= */ 0);
+        // A scope stays while a site is partitioned. Those of all instruments are bounded by the accounts.
+        if (verdict == Verdict.ADMITTED
+                && new MassCancelCommandDecoder()
+                                .wrapAndApplyHeader(command, 0, header)
+                                .instrumentId()
+                        != Protocol.ALL_INSTRUMENTS) {
+            verdict = checkCancelRow(accountId, engine.getMemory().cancelScopes(), /* extraRowCount= */ 0);
+        }
         return verdict == Verdict.ADMITTED || liveScopes.tryExempt(engine, command) ? Verdict.ADMITTED : verdict;
     }
 

@@ -12,6 +12,7 @@ import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.node.runtime.EngineMemoryBudget;
 import dev.mulberry.node.runtime.EngineMemoryBudget.Verdict;
+import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
 import java.io.ByteArrayInputStream;
@@ -100,6 +101,18 @@ class MemoryGuardTest {
                     return guard.checkCommand(engines[0], 1, commands.getBuffer(), /* refusable= */ false);
                 }))
                 .containsExactly(Verdict.ACCOUNT_AT_LIMIT, Verdict.ADMITTED, Verdict.ACCOUNT_AT_LIMIT);
+    }
+
+    @Test
+    void scopesOfAPartitionAreBoundedAndLeaveRoomForAnotherDealer() {
+        createEngines(3);
+
+        assertThat(countAdmitted(_ -> 0, index -> commands.writeMassCancel(1, ++requestId, index)))
+                .isBetween(ACCOUNT_LIMIT / 2, ROW_LIMIT);
+
+        assertThat(submitCommand(0, commands.writeMassCancel(1, ++requestId, Protocol.ALL_INSTRUMENTS)))
+                .isEqualTo(Verdict.ADMITTED);
+        assertThat(countAdmitted(_ -> 0, _ -> writePost(2))).isBetween(ACCOUNT_LIMIT - 2, ACCOUNT_LIMIT);
     }
 
     @Test
