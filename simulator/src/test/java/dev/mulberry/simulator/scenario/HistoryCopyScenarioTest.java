@@ -69,7 +69,7 @@ class HistoryCopyScenarioTest extends Scenario {
     void lastCompleteSiteIsNotRetiredBesideAReplacementThatIsImporting() {
         startWithHistory(ClusterSettings.DEFAULT.withNodeSettings(NO_RETENTION), 60);
         dropMessages(Message::isHistoryPage);
-        replaceSite("b");
+        replaceSiteFromSnapshot("b");
         retireSite("c");
         runCommand("a", "site.join", "c");
         runForMillis(1000);
@@ -87,7 +87,7 @@ class HistoryCopyScenarioTest extends Scenario {
         startWithRetention(ClusterSettings.SHORT_RETENTION, node -> node.getSite() == 0);
         simulation.getNodes("a").forEach(HistoryCopyScenarioTest::deleteArchive);
         dropMessages(Message::isHistoryPage);
-        replaceSite("c");
+        replaceSiteFromSnapshot("c");
 
         assertThatThrownBy(() -> simulation.awaitResult(
                         simulation.getOperator("a").sendCommand("site.retire", List.of(List.of("b")))))
@@ -98,7 +98,7 @@ class HistoryCopyScenarioTest extends Scenario {
     void replacementAdoptsTheSnapshotOfItsOnlySurvivorOnceTheLossIsAccepted() {
         startWithHistory(ClusterSettings.DEFAULT.withNodeSettings(NO_RETENTION), 60);
         dropMessages(Links.around("a").and(Message::isHistoryPage));
-        replaceSite("b");
+        replaceSiteFromSnapshot("b");
         MemoryFileSystem lostDisk = getNode("a1").getDisk();
         SimulatedClient lateTrader = connectTrader("b");
         assertThat(buy(lateTrader, 5)).isEqualTo(5);
@@ -185,8 +185,8 @@ class HistoryCopyScenarioTest extends Scenario {
     void nodeThatIsRebuiltAfterAnAcceptedLossIsReadyOnceItHasWhatItsPeersHave() {
         startWithHistory(ClusterSettings.DEFAULT.withNodeSettings(NO_RETENTION), 60);
         dropMessages(Links.around("a").and(Message::isHistoryPage));
-        replaceSite("b");
-        replaceSite("c");
+        replaceSiteFromSnapshot("b");
+        replaceSiteFromSnapshot("c");
         fillOrders(connectTrader("c"), 20);
         runForMillis(10_000);
         SimulatedNode rebuilt = findFollower("c");
@@ -205,7 +205,7 @@ class HistoryCopyScenarioTest extends Scenario {
                 ClusterSettings.SHORT_RETENTION, node -> node.getSite() == 0 || (hasRetention && node.getSite() == 2));
         simulation.getNodes("a").forEach(HistoryCopyScenarioTest::deleteArchive);
         Fault missingHistory = dropMessages(Message::isHistoryPage);
-        replaceSite("c");
+        replaceSiteFromSnapshot("c");
 
         Fault cut = dropMessages(Links.between("b", "c"));
         runForMillis(1500);
@@ -459,19 +459,6 @@ class HistoryCopyScenarioTest extends Scenario {
     private void retireSite(String site) {
         destroySite(site);
         simulation.awaitResult(simulation.getOperator("a").retireSite(site));
-    }
-
-    private void replaceSite(String site) {
-        retireSite(site);
-        runCommand("a", "site.join", site);
-        simulation.replaceSite(site);
-        simulation.awaitReadiness();
-        assertThat(getEngine(site)
-                        .getShipping()
-                        .getInheritedPositions()
-                        .getFirst()
-                        .index())
-                .isPositive();
     }
 
     private void awaitHistory(SimulatedNode node) {

@@ -62,8 +62,8 @@ class MissingHistoryScenarioTest extends Scenario {
     void siteWithTheLastCompleteHistoryIsRetiredOnlyOnceAnotherHasIt() {
         startWithHistory(SETTINGS, 60);
         Fault missingHistory = dropMessages(Message::isHistoryPage);
-        replaceSite("c");
-        replaceSite("b");
+        replaceSiteFromSnapshot("c");
+        replaceSiteFromSnapshot("b");
 
         assertThatThrownBy(() -> sendRetirement("a"))
                 .hasMessageContaining("neither has the whole history of 1 of 1 shards")
@@ -130,7 +130,7 @@ class MissingHistoryScenarioTest extends Scenario {
         long lastIndex = getEngine("a").getLastIndex(0);
         long middleTimestamp = listEvents("a").get((int) lastIndex / 2).event().getTimestamp();
         Fault missingHistory = dropMessages(Message::isHistoryPage);
-        replaceSite("c");
+        replaceSiteFromSnapshot("c");
         List<Function<String, CompletableFuture<?>>> reads = List.of(
                 site -> readDigest(site, timestamp),
                 site -> readDigest(site, middleTimestamp),
@@ -179,7 +179,7 @@ class MissingHistoryScenarioTest extends Scenario {
     void resendOfThePredecessorsOrderDoesNotRunAndItsStatusWaits() {
         startWithHistory(SETTINGS, 60);
         Fault missingHistory = dropMessages(Message::isHistoryPage);
-        replaceSite("c");
+        replaceSiteFromSnapshot("c");
         assertThat(buy(connectTrader("c"), 5)).isEqualTo(5);
         lostTrader.moveToSite("c", MovePolicy.ACCEPT_OLDER_STATE);
 
@@ -206,7 +206,7 @@ class MissingHistoryScenarioTest extends Scenario {
         simulation.awaitResult(simulation.getOperator("a").sendQuery(RecordQueries.bustFill(bustedId, "error")));
         runForMillis(300);
         Fault missingHistory = dropMessages(Message::isHistoryPage);
-        replaceSite("c");
+        replaceSiteFromSnapshot("c");
 
         CompletableFuture<BustStatus> repeated =
                 simulation.getOperator("c").sendQuery(RecordQueries.bustFill(bustedId, "error"));
@@ -226,7 +226,7 @@ class MissingHistoryScenarioTest extends Scenario {
     void backupFailsInsteadOfOmittingEvents() {
         startWithHistory(SETTINGS, 60);
         dropMessages(Message::isHistoryPage);
-        replaceSite("c");
+        replaceSiteFromSnapshot("c");
 
         assertThatThrownBy(() -> new SimulatedBackup().takeBackup(simulation.getCluster(), 2))
                 .hasCauseInstanceOf(TimeoutException.class);
@@ -246,7 +246,7 @@ class MissingHistoryScenarioTest extends Scenario {
         assertThat(buy(connectTrader("c"), 100)).isEqualTo(100);
         runForMillis(500);
         dropMessages(Message::isHistoryPage);
-        replaceSite("c");
+        replaceSiteFromSnapshot("c");
         blocked.moveToSite("c", MovePolicy.REQUIRE_SEEN_HISTORY);
         runForMillis(3000);
 
@@ -265,7 +265,7 @@ class MissingHistoryScenarioTest extends Scenario {
                 .toList();
         List<Fault> hungArchives =
                 survivors.stream().map(SimulatedNode::hangArchive).toList();
-        replaceSite("c");
+        replaceSiteFromSnapshot("c");
         runForMillis(45_000);
 
         assertThat(simulation.getNodes("c")).allMatch(MissingHistoryScenarioTest::hasGaps);
@@ -291,7 +291,7 @@ class MissingHistoryScenarioTest extends Scenario {
                 .forEach(node ->
                         List.copyOf(node.getDisk().listPaths("archive/0-0/")).forEach(node.getDisk()::removeFile));
 
-        replaceSite("c");
+        replaceSiteFromSnapshot("c");
 
         simulation.runUntil(
                 "site c has no gap",
@@ -304,7 +304,7 @@ class MissingHistoryScenarioTest extends Scenario {
     void replacementFetchesItsHistoryAfterLosingItsDonorAndTwoDisksInTurn() {
         startWithHistory(SETTINGS, 100);
         simulation.getNetwork().limitBandwidth(Message::isHistoryPage, 5_000);
-        replaceSite("c");
+        replaceSiteFromSnapshot("c");
         destroySite("a");
         simulation.awaitResult(simulation.getOperator("b").retireSite("a"));
 
@@ -361,20 +361,6 @@ class MissingHistoryScenarioTest extends Scenario {
                         .withReplicaCount(replicaCount),
                 10);
         fillUntilArchived(connectTrader("a"));
-    }
-
-    private void replaceSite(String site) {
-        destroySite(site);
-        simulation.awaitResult(simulation.getOperator("a").retireSite(site));
-        runCommand("a", "site.join", site);
-        simulation.replaceSite(site);
-        simulation.awaitReadiness();
-        assertThat(getEngine(site)
-                        .getShipping()
-                        .getInheritedPositions()
-                        .getFirst()
-                        .index())
-                .isPositive();
     }
 
     private String sendRetirement(String... arguments) {

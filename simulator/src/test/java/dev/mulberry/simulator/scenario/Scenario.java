@@ -266,6 +266,16 @@ abstract class Scenario {
         simulation.getNodes(site).forEach(node -> node.replaceDisk(new MemoryFileSystem()));
     }
 
+    /** Destroys, retires and replaces {@code site} from site a, and requires that the replacement adopts a snapshot. */
+    final void replaceSiteFromSnapshot(String site) {
+        destroySite(site);
+        simulation.awaitResult(simulation.getOperator("a").retireSite(site));
+        runCommand("a", "site.join", site);
+        simulation.replaceSite(site);
+        simulation.awaitReadiness();
+        assertThat(getEngine(site).getShipping().getInheritedPositions().getFirst().index()).isPositive();
+    }
+
     final void runForMillis(long millis) {
         simulation.runFor(Duration.ofMillis(millis));
     }
