@@ -179,7 +179,7 @@ final class ReplicaPlanner {
         boolean mayFetchHistoryAsVoter = isDepartingDown
                 && site.getNode(departingId).isDown()
                 && !site.lacksVoters(group)
-                && !group.getCompleteVoters().isEmpty()
+                && mayAbandonCopy(group, departingId)
                 && group.followingNodeIds().contains(learnerId);
         if (!isComplete && !mayFetchHistoryAsVoter) {
             return;
@@ -214,11 +214,21 @@ final class ReplicaPlanner {
      * A complete copy leaves only if all that run and stay are complete. Any other leaves only if one is, because it
      * may hold what they lack.
      */
-    private static boolean keepsHistoryCopies(GroupView group, int departingId) {
+    private boolean keepsHistoryCopies(GroupView group, int departingId) {
         List<Integer> completeIds = group.getCompleteVoters();
         return completeIds.contains(departingId)
                 ? completeIds.containsAll(group.followingNodeIds()) && completeIds.size() > 1
-                : !completeIds.isEmpty();
+                : mayAbandonCopy(group, departingId);
+    }
+
+    /**
+     * While a site lacks history, no voter can show that it has all that a silent one has. That one then leaves only if
+     * the operator has removed it.
+     */
+    private boolean mayAbandonCopy(GroupView group, int departingId) {
+        NodeView departing = site.getNode(departingId);
+        boolean isDeclaredLost = departing.isDown() && departing.state() == NodeState.REMOVED;
+        return !(isDeclaredLost ? group.getUpToDateVoters() : group.getCompleteVoters()).isEmpty();
     }
 
     /** Returns false if no other voter can lead. */

@@ -79,7 +79,8 @@ final class GapReporter {
                 survey.listSilentMembers().stream().map(NodeId::formatName).toList();
         return silentNames.isEmpty()
                 ? "it is fetching them"
-                : "it is fetching them, without an answer from " + String.join(" and ", silentNames);
+                : "it is fetching them, without an answer from " + String.join(" and ", silentNames)
+                        + ". Start each such node, on an empty data directory if its disk is lost";
     }
 
     private Optional<String> describeDamage(int origin, String events) {

@@ -2,6 +2,7 @@ package dev.mulberry.node.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class MembershipRepairTest {
@@ -35,6 +36,21 @@ class MembershipRepairTest {
         site.runForSeconds(30);
 
         assertThat(site.groups).filteredOn(group -> group.learners.contains(4)).hasSize(2);
+    }
+
+    @Test
+    void lostVoterOfASiteThatIsFetchingIsReplacedOnceItIsRemoved() {
+        ModelSite site = new ModelSite(3, 3);
+        site.setNodeCount(4);
+        site.incompleteNodeIds.addAll(List.of(1, 2, 3, 4));
+        site.stopNode(1);
+
+        site.runForSeconds(1000, 5);
+        assertThat(site.groups.subList(0, 64)).allMatch(group -> group.voters.contains(1));
+
+        site.setState(1, NodeState.REMOVED);
+        site.runForSeconds(100);
+        assertThat(site.groups).noneMatch(group -> group.voters.contains(1));
     }
 
     @Test

@@ -273,7 +273,12 @@ abstract class Scenario {
         runCommand("a", "site.join", site);
         simulation.replaceSite(site);
         simulation.awaitReadiness();
-        assertThat(getEngine(site).getShipping().getInheritedPositions().getFirst().index()).isPositive();
+        assertThat(getEngine(site)
+                        .getShipping()
+                        .getInheritedPositions()
+                        .getFirst()
+                        .index())
+                .isPositive();
     }
 
     final void runForMillis(long millis) {
