@@ -183,10 +183,7 @@ final class FixCheck {
         }
     }
 
-    /**
-     * After a quote's acceptance, its own fills and those of any one earlier quote are together within its size. The
-     * fills of several earlier quotes need not be: a partitioned site reports late what it filled before the answer.
-     */
+    /** After a quote's acceptance, its own fills and those of all earlier quotes are together within its size. */
     private void checkFillsAfterQuoteAnswers(Map<String, List<Fields>> quotesById) {
         // The generator's QuoteIDs are rising numbers.
         NavigableMap<Long, Long> laterFillsByQuoteId = new TreeMap<>();
@@ -199,12 +196,12 @@ final class FixCheck {
                 Fields quote = Objects.requireNonNull(quotesById.get(quoteId)).getFirst();
                 long id = answer.getNumber(QuoteID.FIELD);
                 long earlierQuantity =
-                        laterFillsByQuoteId.headMap(id).values().stream().reduce(0L, Math::max);
+                        laterFillsByQuoteId.headMap(id).values().stream().reduce(0L, Long::sum);
                 long ownQuantity = laterFillsByQuoteId.getOrDefault(id, 0L);
                 findings.verifyRule(
                         Rule.FIX_QUOTE_FILLS_WITHIN_TERMS,
                         ownQuantity + earlierQuantity <= quote.getNumber(OfferSize.FIELD),
-                        () -> "after its answer, " + quote + " filled " + ownQuantity + " and an earlier quote "
+                        () -> "after its answer, " + quote + " filled " + ownQuantity + " and earlier quotes "
                                 + earlierQuantity);
             }
         }

@@ -148,8 +148,7 @@ public enum Rule {
     /** A FIX fill names the other account of that fill in the history as the contra firm. */
     FIX_FILL_NAMES_COUNTERPARTY("fix"),
     /**
-     * A quote fills only at its price, and for at most its size, which after its answer includes an earlier quote's
-     * fills.
+     * A quote fills only at its price, and for at most its size, which after its answer includes earlier quotes' fills.
      */
     FIX_QUOTE_FILLS_WITHIN_TERMS("fix"),
     /** A drop copy receives each fill of its account once, from any site, and then one confirmation or bust. */

@@ -7,7 +7,7 @@ import java.util.Set;
 /**
  * The application messages that one FIX session sent and received, each list in sequence order.
  *
- * @param resentIds the ClOrdIDs and QuoteIDs of the requests that were sent again with PossDupFlag
+ * @param resentIds the ClOrdIDs and QuoteIDs of the requests that were sent again with PossDupFlag after a later Logon
  * @param currentQuoteIds the QuoteIDs whose answer arrived before the next quote was sent
  */
 public record FixLog(

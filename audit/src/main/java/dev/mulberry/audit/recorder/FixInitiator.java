@@ -34,6 +34,7 @@ import quickfix.SessionFactory;
 import quickfix.SessionID;
 import quickfix.SessionSettings;
 import quickfix.field.ClOrdID;
+import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.NoPartyIDs;
 import quickfix.field.PartyID;
@@ -62,6 +63,7 @@ final class FixInitiator extends ApplicationAdapter {
     private final Set<String> resentIds = ConcurrentHashMap.newKeySet();
     private final Set<String> currentQuoteIds = ConcurrentHashMap.newKeySet();
     private volatile String lastQuoteId = "";
+    private volatile int logonSequence;
 
     FixInitiator(AccountDefinition account, int accountId, String senderSubId) {
         this.accountId = accountId;
@@ -145,6 +147,7 @@ final class FixInitiator extends ApplicationAdapter {
     public void toAdmin(Message message, SessionID id) {
         if (getType(message).equals(MsgType.LOGON)) {
             message.setString(Password.FIELD, secret);
+            logonSequence = getSequence(message);
         }
     }
 
@@ -155,7 +158,7 @@ final class FixInitiator extends ApplicationAdapter {
 
     @Override
     public void toApp(Message message, SessionID id) {
-        if (message.getHeader().isSetField(PossDupFlag.FIELD)) {
+        if (message.getHeader().isSetField(PossDupFlag.FIELD) && getSequence(message) < logonSequence) {
             message.getOptionalString(ClOrdID.FIELD)
                     .or(() -> message.getOptionalString(QuoteID.FIELD))
                     .ifPresent(resentIds::add);
@@ -188,6 +191,11 @@ final class FixInitiator extends ApplicationAdapter {
 
     private static String getType(Message message) {
         return message.getHeader().getOptionalString(MsgType.FIELD).orElseThrow();
+    }
+
+    private static int getSequence(Message message) {
+        return Integer.parseInt(
+                message.getHeader().getOptionalString(MsgSeqNum.FIELD).orElseThrow());
     }
 
     private record SocketResponder(Socket socket) implements Responder {

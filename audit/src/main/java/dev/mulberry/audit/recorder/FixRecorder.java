@@ -26,6 +26,7 @@ public final class FixRecorder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FixRecorder.class);
     private static final Duration REQUEST_INTERVAL = Duration.ofMillis(10);
     private static final Duration INVALID_LOGON_INTERVAL = Duration.ofSeconds(2);
+    private static final int MAX_QUEUED_REQUEST_COUNT = 5;
 
     private record Party(FixInitiator initiator, FixRequestGenerator generator) {}
 
@@ -82,8 +83,13 @@ public final class FixRecorder implements AutoCloseable {
         long deadlineNanos = System.nanoTime() + duration.toNanos();
         for (Party party : parties) {
             loadTasks.add(executor.submit(() -> {
+                int queuedCount = 0;
                 while (System.nanoTime() - deadlineNanos < 0) {
-                    party.initiator().sendRequest(party.generator().drawRequest());
+                    // The gateway rejects what an engine queued while it was disconnected, so more would test nothing.
+                    queuedCount = party.initiator().isLoggedOn() ? 0 : queuedCount + 1;
+                    if (queuedCount <= MAX_QUEUED_REQUEST_COUNT) {
+                        party.initiator().sendRequest(party.generator().drawRequest());
+                    }
                     Thread.sleep(REQUEST_INTERVAL);
                 }
                 return party;
@@ -121,6 +127,14 @@ public final class FixRecorder implements AutoCloseable {
             return previousCount.getAndSet(answerCount) == answerCount
                     && streamInitiators().allMatch(FixInitiator::isLoggedOn);
         });
+        for (Party party : parties) {
+            FixLog log = party.initiator().getLog();
+            LOG.info(
+                    "FIX account {} resent {} of its {} requests after a Logon",
+                    log.accountId(),
+                    log.resentIds().size(),
+                    log.requests().size());
+        }
     }
 
     /** Returns the sessions that traded in {@code shard}. Thread-safe. */
@@ -154,6 +168,13 @@ public final class FixRecorder implements AutoCloseable {
 
     private void restartGatewayUntil(long deadlineNanos) throws InterruptedException, IOException {
         while (true) {
+            // On a busy host the logons outlast most uptimes, which would leave no time to trade.
+            boolean awaitsLogons = random.nextInt(4) != 0;
+            while (awaitsLogons
+                    && System.nanoTime() - deadlineNanos < 0
+                    && !parties.stream().allMatch(party -> party.initiator().isLoggedOn())) {
+                Thread.sleep(REQUEST_INTERVAL);
+            }
             Duration uptime = Duration.ofMillis(random.nextLong(1000, 15_000));
             if (System.nanoTime() + uptime.toNanos() - deadlineNanos > 0) {
                 return;

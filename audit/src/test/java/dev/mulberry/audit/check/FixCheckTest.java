@@ -2,6 +2,7 @@ package dev.mulberry.audit.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FixCheckTest extends CheckFixture {
@@ -37,6 +38,18 @@ class FixCheckTest extends CheckFixture {
 
         builder.fix.answers.addFirst(builder.fix.answers.removeLast());
         assertThat(builder.findViolatedRules()).containsExactly(Rule.FIX_QUOTE_FILLS_WITHIN_TERMS);
+    }
+
+    @Test
+    void addsUpFillsOfEarlierQuotes() {
+        builder.fix.convertToQuote(4);
+        builder.fix.requests.addAll(List.of("35=S|117=2|133=100|135=4", "35=S|117=3|133=100|135=5"));
+        builder.fix.currentQuoteIds.add("3");
+        builder.fix.answers.addAll(0, List.of("35=AI|117=2", "35=AI|117=3|297=0"));
+        assertThat(builder.findViolatedRules()).isEmpty();
+
+        builder.fix.answers.add("35=8|150=F|11=2|37=2|17=z|527=a0-0-8|31=100|32=4");
+        assertThat(builder.findViolatedRules()).contains(Rule.FIX_QUOTE_FILLS_WITHIN_TERMS);
     }
 
     @Test
