@@ -18,9 +18,10 @@ or a restart. A copy of a copy had PossResend twice, which is fixed too.
 | **Copy what no answered TestRequest covers, at every reset** | Chosen, and the only one built |
 
 The first version probed only every 5 s. The copies then accumulated over short connections that each began with a reset, so a probe now follows them at once.
+It also kept reporting while it awaited the last answer, so under load sessions that kept up got a few copies. The reports now end before that probe.
 
 **Cost.** A TestRequest per 5 s of activity. The answer to a Logout, and the daily Logout, wait a round trip if a report is unacknowledged, or 1.5 s for a client that does not answer. After an abrupt end
 and a reset, a client gets marked copies of about its last 5 s. One that never answers a TestRequest gets all its reports again at each reset. The store's version is 6, so
 earlier gateways refuse it. What 0.7.0 stored counts as acknowledged.
 
-**Tests.** `UnacknowledgedMessagesTest`.
+**Tests.** `UnacknowledgedMessagesTest`, and `TradingDayTest` on real connections.

@@ -43,7 +43,7 @@ final class ConnectionShutdown {
         }
         inputSteps.addStep(() -> {
             finalInputStep.run();
-            runAfterAcknowledgements(CompletableFuture.allOf(), closeAction);
+            runAfterAcknowledgements(closeAction);
         });
         Future<?> timeout = scheduleStep(closeAction, CLOSE_TIMEOUT);
         var _ = disconnected.thenRun(() -> timeout.cancel(false));
@@ -68,21 +68,24 @@ final class ConnectionShutdown {
         return disconnected.isDone();
     }
 
-    /** Runs {@code action} once {@code precondition} is done too, or after the timeout. */
-    void runAfterAcknowledgements(Future<?> precondition, Runnable action) {
-        pollAcknowledgements(ACKNOWLEDGEMENT_TIMEOUT, precondition, action);
+    void runAfterAcknowledgements(Runnable action) {
+        runWhen(areRequestsAcknowledged, action);
     }
 
-    private void pollAcknowledgements(Duration remainingTime, Future<?> precondition, Runnable action) {
+    /** Runs {@code action} once {@code condition} holds, or after the timeout. */
+    void runWhen(BooleanSupplier condition, Runnable action) {
+        pollCondition(ACKNOWLEDGEMENT_TIMEOUT, condition, action);
+    }
+
+    private void pollCondition(Duration remainingTime, BooleanSupplier condition, Runnable action) {
         if (isDisconnected()) {
             return;
         }
-        if (!remainingTime.isPositive() || (precondition.isDone() && areRequestsAcknowledged.getAsBoolean())) {
+        if (!remainingTime.isPositive() || condition.getAsBoolean()) {
             action.run();
         } else {
             var _ = scheduleStep(
-                    () -> pollAcknowledgements(remainingTime.minus(POLL_INTERVAL), precondition, action),
-                    POLL_INTERVAL);
+                    () -> pollCondition(remainingTime.minus(POLL_INTERVAL), condition, action), POLL_INTERVAL);
         }
     }
 

@@ -171,11 +171,12 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     @Override
     public void onLogoutRequested() {
         logoutRequested = true;
-        SessionLayer layer = Objects.requireNonNull(session);
-        shutdown.runAfterAcknowledgements(
-                CompletableFuture.allOf(
-                        Objects.requireNonNull(bridge).saveResumeToken(), layer.requestAcknowledgement()),
-                layer::confirmLogout);
+        Future<?> tokenSaved = Objects.requireNonNull(bridge).saveResumeToken();
+        OrderEntry orders = Objects.requireNonNull(router).orders();
+        shutdown.runWhen(
+                () -> (queues.getReportSteps().isClosed() || (tokenSaved.isDone() && orders.areRequestsAcknowledged()))
+                        && endReports(),
+                Objects.requireNonNull(session)::confirmLogout);
     }
 
     @Override
@@ -215,7 +216,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     @Override
     public void disconnectAfterAcknowledgements() {
         scheduleVenueClose();
-        shutdown.runAfterAcknowledgements(CompletableFuture.allOf(), this::disconnect);
+        shutdown.runAfterAcknowledgements(this::disconnect);
     }
 
     /** The venue's reports wait behind this task, and so also until the requests have been resumed. */
@@ -226,6 +227,15 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
                         0,
                         PagedTask.createLazily(
                                 () -> Objects.requireNonNull(session).copyUnacknowledgedMessages()));
+    }
+
+    /**
+     * Leaves further reports to the next logon, and returns whether the client has acknowledged those so far. A reset
+     * then repeats none.
+     */
+    private boolean endReports() {
+        queues.getReportSteps().close();
+        return Objects.requireNonNull(session).pollAcknowledgement();
     }
 
     private void endSessionInput() {
@@ -421,8 +431,8 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     private void checkDailyReset(SessionLayer layer) {
         DailyReset reset = context.settings().dailyReset();
         if (layer.isDailyResetDue(reset)) {
-            shutdown.runAfterAcknowledgements(
-                    layer.requestAcknowledgement(),
+            shutdown.runWhen(
+                    this::endReports,
                     () -> logOut("the daily reset at " + reset.time() + " " + reset.timeZone()
                             + " has passed; log on again with MsgSeqNum 1"));
         }

@@ -32,6 +32,21 @@ class TradingDayTest extends SharedVenueFixture {
     }
 
     @Test
+    void aResetRepeatsAReportThatTheClientHasNotRead() throws Exception {
+        String bond = venue.addInstrument();
+        String account = venue.addAccount(AccountRole.DEALER);
+        try (FixClient dealer = venue.logOn(0, account, "")) {
+            dealer.sendRequest("D", "11=offer|54=2|38=90|40=2|44=100|" + bond);
+            venue.awaitOffer(1, bond, "100");
+        }
+
+        try (FixClient dealer = new FixClient(account, "").logOn(venue.openSocket(0), "141=Y|" + PASSWORD_FIELD)) {
+            dealer.expectMessage("35=A|34=1");
+            dealer.expectMessage("35=8|11=offer|150=0|97=Y");
+        }
+    }
+
+    @Test
     void dailyResetLogsOutAndTheNextDayGetsOnlyTheFillsThatItMissed() throws Exception {
         String bond = venue.addInstrument();
         String account = venue.addAccount(AccountRole.DEALER);

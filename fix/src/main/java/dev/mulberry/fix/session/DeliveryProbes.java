@@ -1,6 +1,5 @@
 package dev.mulberry.fix.session;
 
-import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -23,7 +22,6 @@ final class DeliveryProbes {
     private final SessionOutput output;
     private long firstProbeKey = NO_PROBE;
     private long lastProbeKey = NO_PROBE;
-    private CompletableFuture<Boolean> lastAnswer = CompletableFuture.completedFuture(true);
     private int unprobedSeconds;
 
     DeliveryProbes(MessageStore messages, SessionOutput output) {
@@ -44,11 +42,6 @@ final class DeliveryProbes {
         }
     }
 
-    /** Returns a future that completes if the client answers the last probe. */
-    CompletableFuture<Boolean> getLastAnswer() {
-        return lastAnswer;
-    }
-
     void recordHeartbeat(String testRequestId) {
         Matcher id = ID_PATTERN.matcher(testRequestId);
         if (!id.matches()) {
@@ -57,9 +50,6 @@ final class DeliveryProbes {
         long key = Long.parseLong(id.group(1));
         if (firstProbeKey != NO_PROBE && key >= firstProbeKey && key <= lastProbeKey) {
             messages.acknowledgeMessagesBefore(key);
-            if (key == lastProbeKey) {
-                lastAnswer.complete(true);
-            }
         }
     }
 
@@ -79,7 +69,6 @@ final class DeliveryProbes {
         if (firstProbeKey == NO_PROBE) {
             firstProbeKey = lastProbeKey;
         }
-        lastAnswer = new CompletableFuture<>();
         unprobedSeconds = 0;
         output.sendTestRequest(ID_PREFIX + lastProbeKey);
     }

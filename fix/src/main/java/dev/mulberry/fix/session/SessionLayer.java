@@ -14,7 +14,6 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import quickfix.MessageUtils;
 import quickfix.field.BeginSeqNo;
@@ -196,10 +195,10 @@ public final class SessionLayer {
         return copies.andThen(PagedTask.of(probes::sendProbeIfNeeded));
     }
 
-    /** Returns a future that completes if the client acknowledges the reports so far, so that no reset repeats them. */
-    public CompletableFuture<?> requestAcknowledgement() {
+    /** Returns whether the client has acknowledged all stored messages, and asks it to otherwise. */
+    public boolean pollAcknowledgement() {
         probes.sendProbeIfNeeded();
-        return probes.getLastAnswer();
+        return !messages.hasUnacknowledgedMessageAfter(0);
     }
 
     /**
