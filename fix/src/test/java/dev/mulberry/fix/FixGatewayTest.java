@@ -218,9 +218,11 @@ class FixGatewayTest extends SharedVenueFixture {
     void aStoredReplaceThatDidRunIsNotRejected() throws Exception {
         applyFault("pause", "a1");
         sendUnansweredReplace();
-        venue.crashAndRestartGateway(0, 1);
+        // The crash begins here. Closing the gateway now could discard the replace before it is written to the socket.
+        venue.getContext(0).commit().getTermination().cancel(false);
         applyFault("resume", "a1");
         venue.awaitOffer(1, bond, "99");
+        venue.crashAndRestartGateway(0, 1);
 
         dealer.logOn(venue.openSocket(0), PASSWORD_FIELD).expectMessage("35=A");
 
