@@ -25,7 +25,8 @@ so on the day of a retirement that count does not end.
 | After a move to the west, refuse orders until the begun day returns | A venue that is set up on an American evening could not trade until midnight, with nothing used |
 
 **Test.** `DailyLimitScenarioTest`. The simulator's checker now takes the limit, the zone and the date from the operator's changes and the fill's timestamp, and sums the fills from before a limit too. Half of
-the seeds with limits set the first one amid faults. The Spin model does not cover the count.
+the seeds with limits set the first one amid faults. Seed 320 then showed that a new zone cannot recount a day that ended under rules version 6, so the checker leaves out such fills of another zone.
+The Spin model does not cover the count.
 
 **Cost.** A limit that is set at noon counts the morning. After a first limit or a new zone, the firm's orders wait for one round trip, or expire while a site or a shard is unreachable.
 Each fill of a firm without a limit updates that firm's row, which takes 192 bytes in each shard. Allowance messages have one more byte, which release 0.7.0 ignores.

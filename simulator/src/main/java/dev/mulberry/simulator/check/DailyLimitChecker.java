@@ -38,7 +38,8 @@ final class DailyLimitChecker {
     private record DataKey(int site, int incarnation, long version) {}
 
     /** @param zone the time zone that the fill's shard knew */
-    private record Fill(DataKey key, Instant time, BigDecimal value, boolean wasLimited, ZoneId zone) {}
+    private record Fill(
+            DataKey key, Instant time, BigDecimal value, boolean wasLimited, ZoneId zone, int rulesVersion) {}
 
     private final Map<DataKey, ReferenceData> dataByKey = new HashMap<>();
     private final Map<Integer, List<Fill>> fillsByFirmId = new HashMap<>();
@@ -70,7 +71,13 @@ final class DailyLimitChecker {
             require(limit.active(), "an order of a firm without a daily limit expires: %s", committed);
         } else if (limit.active() || shard.getEngine().getRulesVersion() >= Allowances.COUNTING_RULES_VERSION) {
             Instant time = Instant.EPOCH.plusNanos(event.getTimestamp());
-            Fill fill = new Fill(key, time, computeValue(event, data), limit.active(), data.getTimeZone());
+            Fill fill = new Fill(
+                    key,
+                    time,
+                    computeValue(event, data),
+                    limit.active(),
+                    data.getTimeZone(),
+                    shard.getEngine().getRulesVersion());
             fillsByFirmId.computeIfAbsent(firmId, _ -> new ArrayList<>()).add(fill);
             if (limit.active()) {
                 checkFill(committed, fill, firmId, limit, shard.getNodeContext().getReferenceData());
@@ -83,6 +90,9 @@ final class DailyLimitChecker {
         Map<ZoneId, Boolean> seenZones = new HashMap<>();
         BigDecimal sum = fillsByFirmId.getOrDefault(firmId, List.of()).stream()
                 .filter(other -> LocalDate.ofInstant(other.time, fill.zone).equals(date))
+                // Earlier rules keep nothing from which a new time zone could count again.
+                .filter(other ->
+                        other.zone.equals(fill.zone) || other.rulesVersion >= Allowances.COUNTING_RULES_VERSION)
                 // A site that has not heard of a time zone cannot know what the others fill under it.
                 .filter(other -> other.zone.equals(fill.zone)
                         || seenZones.computeIfAbsent(other.zone, zone -> hasSeenZone(fill.key, zone)))
