@@ -57,6 +57,9 @@ final class ChangeExchange {
         Prefix head = Prefix.EMPTY;
         int headSiteTransitionCount;
 
+        /** The id of the last unpublished definition that the source has been seen to hold. */
+        long heldDefinitionId;
+
         /** The part of the source's log that has been applied or proposed here. */
         Prefix cursor = Prefix.EMPTY;
 
@@ -175,11 +178,20 @@ final class ChangeExchange {
         return sources.get(site).reachedSiteTransitionCount;
     }
 
-    /** Returns whether a second site, if there is one, holds this site's whole log. */
-    boolean isLogConfirmed() {
+    /** Returns whether a second site, if there is one, holds every unpublished definition. There must be one. */
+    boolean areDefinitionsConfirmed() {
         return streamOtherActiveSites().findAny().isEmpty()
                 || streamOtherActiveSites()
-                        .anyMatch(source -> source.head.equals(group.getLog().getHead()));
+                        .anyMatch(source -> source.heldDefinitionId == state.getLastUnpublishedChangeId());
+    }
+
+    /** Takes a prefix of the log of {@code source}. A log that has a change has all that its author had before it. */
+    private void recordHeldPrefix(Source source, Prefix prefix) {
+        if (state.hasUnpublishedDefinitions()
+                && state.getLog().startsWith(prefix)
+                && state.getLog().findLastIndex(state.getLastUnpublishedChangeId()) < prefix.count()) {
+            source.heldDefinitionId = state.getLastUnpublishedChangeId();
+        }
     }
 
     /** Returns whether this node has met a change that only a newer release can apply. */
@@ -234,6 +246,7 @@ final class ChangeExchange {
                 source.behindSinceNanos = nowNanos;
             }
             source.headReceivedNanos = nowNanos;
+            recordHeldPrefix(source, source.head);
             if (state.getLog().startsWith(source.head)) {
                 source.appliedSiteTransitionCount = source.headSiteTransitionCount;
             }
@@ -305,6 +318,7 @@ final class ChangeExchange {
                         .isPresent();
         Prefix previousCursor = source.cursor;
         source.cursor = start;
+        recordHeldPrefix(source, start);
         for (ChangeBatchDecoder.ChangesDecoder row : batch.changes()) {
             Change change = new Change(ControlMessage.copyField(row::wrapChange));
             if (!change.isSupported()) {
@@ -323,6 +337,9 @@ final class ChangeExchange {
                 source.importDeadlineNanos = nowNanos + MAX_ANNOUNCE_DELAY_NANOS;
             }
             source.cursor = source.cursor.withChange(change);
+            if (state.hasUnpublishedDefinitions() && change.getId() == state.getLastUnpublishedChangeId()) {
+                source.heldDefinitionId = change.getId();
+            }
         }
         if (!source.cursor.equals(previousCursor)) {
             source.nextFetchNanos = nowNanos;

@@ -3,6 +3,7 @@ package dev.mulberry.node.control;
 import dev.mulberry.node.control.ChangePage.Filter;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.runtime.LoopContext;
+import dev.mulberry.protocol.Protocol;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -17,8 +18,10 @@ import java.util.concurrent.CompletableFuture;
  * change.
  */
 final class ChangeLister {
-    /** At the longest names and values, this keeps a page within the limit of a command's result. */
     static final int MAX_ROW_COUNT = 2000;
+
+    /** A page ends with the row that exceeds this, which leaves room for the longest row. */
+    private static final int MAX_PAGE_BYTES = Protocol.MAX_OPERATOR_BODY_BYTES / 2;
 
     private static final int MAX_CURSOR_COUNT = 4;
 
@@ -60,12 +63,16 @@ final class ChangeLister {
         cursor = cursor == null ? new Cursor(names) : cursor;
         cursor.describer.setNames(names);
         List<ChangeRow> rows = new ArrayList<>();
-        while (rows.size() < MAX_ROW_COUNT && (!cursor.unreadRows.isEmpty() || cursor.changeCount < changes.size())) {
+        long pageBytes = 0;
+        while (rows.size() < MAX_ROW_COUNT
+                && pageBytes < MAX_PAGE_BYTES
+                && (!cursor.unreadRows.isEmpty() || cursor.changeCount < changes.size())) {
             ChangeRow row = cursor.unreadRows.poll();
             if (row == null) {
                 cursor.unreadRows.addAll(cursor.describer.describeChange(changes.get(cursor.changeCount++)));
             } else if (filter.matches(row) && cursor.rowIndex++ >= firstIndex) {
                 rows.add(row);
+                pageBytes += ControlJson.encodeValue(row).length;
             }
         }
         if (!rows.isEmpty()) {

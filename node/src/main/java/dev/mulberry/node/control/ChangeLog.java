@@ -47,6 +47,15 @@ final class ChangeLog {
         return changeIds.contains(changeId);
     }
 
+    /** Searches from the end, for a change that the log contains. */
+    int findLastIndex(long changeId) {
+        int index = changes.size() - 1;
+        while (changes.get(index).getId() != changeId) {
+            index--;
+        }
+        return index;
+    }
+
     boolean startsWith(Prefix prefix) {
         return prefix.count() >= 0
                 && prefix.count() < prefixes.size()

@@ -76,7 +76,7 @@ final class ChangeWriter {
                     && !state.getData().isOwnInstallationRetired()
                     && exchange.hasCaughtUpWithAnotherSite()) {
                 proposeEdit(this::completeInstallation);
-            } else if (state.hasUnpublishedDefinitions() && isWriterSite() && exchange.isLogConfirmed()) {
+            } else if (state.hasUnpublishedDefinitions() && isWriterSite() && exchange.areDefinitionsConfirmed()) {
                 proposeEdit(ChangeSet::publishDefinitions);
             }
         }

@@ -32,7 +32,6 @@ final class CommandServer {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(CommandServer.class);
     private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(16);
-    private static final int MAX_RUNNING_COUNT = 256;
     private static final int RETAINED_RESULT_COUNT = 256;
 
     /** An {@link OperatorCommand} that also receives the {@link Invocation}. */
@@ -42,7 +41,8 @@ final class CommandServer {
 
     private record Registration(Scope scope, Handler command) {}
 
-    private record RunningCall(long callId, int source, Scope scope, CompletableFuture<byte[]> json) {}
+    private record RunningCall(
+            long callId, int source, Scope scope, CallLimits.Caller caller, CompletableFuture<byte[]> json) {}
 
     private final Map<String, Registration> registrationsByName = new TreeMap<>();
     private final Map<Long, RunningCall> runningCallsById = new LinkedHashMap<>();
@@ -52,6 +52,7 @@ final class CommandServer {
 
     private final int nodeId;
     private final OperatorRelay relay;
+    private final CallLimits limits;
     private final ToIntFunction<Scope> leaderFinder;
 
     /** Tests whether this node hears its site's control leader at a monotonic time. */
@@ -71,6 +72,7 @@ final class CommandServer {
         this.timeSource = loop.getTimeSource();
         this.nodeId = Address.getNodeId(loop.getAddress());
         this.relay = relay;
+        this.limits = new CallLimits(relay::isOperator);
         this.leaderFinder = leaderFinder;
     }
 
@@ -92,7 +94,7 @@ final class CommandServer {
         }
         if (finished != null) {
             // The repeat may have come by another route, because the first one loses the result.
-            sendOutcome(new RunningCall(callId, source, finished.scope(), finished.json()));
+            sendOutcome(new RunningCall(callId, source, finished.scope(), finished.caller(), finished.json()));
         } else if (registration == null) {
             sendFailure(
                     source,
@@ -101,21 +103,23 @@ final class CommandServer {
                             Reason.UNKNOWN_COMMAND, "'" + name + "' is not one of " + registrationsByName.keySet()));
         } else if (isProxyRequest(source, registration.scope())) {
             relay.forwardCall(callId, source, leaderFinder.applyAsInt(registration.scope()), invocation);
-        } else if (runningCallsById.size() >= getMaxRunningCount(name)) {
-            sendFailure(
-                    source,
-                    callId,
-                    new CommandException(Reason.OVERLOADED, runningCallsById.size() + " commands are running"));
         } else {
-            runningCallsById.put(
-                    callId,
-                    new RunningCall(callId, source, registration.scope(), startCall(source, registration, invocation)));
+            admitCall(callId, source, registration, invocation);
         }
     }
 
-    /** Dealers cannot take the room that a halt needs. */
-    private static int getMaxRunningCount(String name) {
-        return name.startsWith(DealerCommands.NAME_PREFIX) ? MAX_RUNNING_COUNT / 2 : MAX_RUNNING_COUNT;
+    private void admitCall(long callId, int source, Registration registration, Invocation invocation) {
+        CallLimits.Caller caller;
+        try {
+            caller = limits.acquireCall(invocation.operatorId(), Address.getRole(source) == LoopRole.CONTROL);
+        } catch (CommandException e) {
+            sendFailure(source, callId, e);
+            return;
+        }
+        runningCallsById.put(
+                callId,
+                new RunningCall(
+                        callId, source, registration.scope(), caller, startCall(source, registration, invocation)));
     }
 
     /** Answers the finished calls. A failure that is no {@link CommandException} is thrown here, and stops the node. */
@@ -124,6 +128,7 @@ final class CommandServer {
             RunningCall call = calls.next();
             if (call.json().isDone()) {
                 calls.remove();
+                limits.releaseCall(call.caller());
                 if (sendOutcome(call) && call.scope() != Scope.NODE) {
                     finishedCallsById.put(call.callId(), call);
                 }

@@ -238,9 +238,15 @@ public final class ControlLoop implements Loop {
     /** Commits {@code edit}, unless an earlier copy of {@code invocation} has. */
     CompletableFuture<ChangeResult> commitCommand(
             Scope scope, Invocation invocation, Function<ChangeSet, String> edit) {
+        String resendSummary = invocation.command() + " was applied before the command was resent";
+        // Only a definition also awaits its publication. Any other resend adds nothing to the log, which is permanent.
+        if (scope != Scope.WRITER && state.getLog().containsChange(invocation.commandId())) {
+            requireActiveSite();
+            return enforcement.awaitChange(invocation.commandId(), resendSummary);
+        }
         return commitEdit(scope, invocation.operatorId(), changes -> {
             if (state.getLog().containsChange(invocation.commandId())) {
-                return invocation.command() + " was applied before the command was resent";
+                return resendSummary;
             }
             String summary = edit.apply(changes);
             changes.completeCommand(invocation.commandId());

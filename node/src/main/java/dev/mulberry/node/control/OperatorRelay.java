@@ -5,11 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.mulberry.node.control.codec.CommandCallEncoder;
 import dev.mulberry.node.control.codec.CommandResultDecoder;
 import dev.mulberry.node.control.codec.CommandResultEncoder;
+import dev.mulberry.node.reference.Account;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.LoopService;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.protocol.AccountRole;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import java.time.Duration;
@@ -38,7 +40,7 @@ public final class OperatorRelay implements LoopService {
     private static final Duration SUBMIT_TIMEOUT = Duration.ofSeconds(20);
 
     private static final long RESEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-    private static final int MAX_CALL_COUNT = 4096;
+    private static final int MAX_FORWARDED_CALL_COUNT = 4096;
 
     private static final class Call {
         final IntSupplier target;
@@ -61,6 +63,7 @@ public final class OperatorRelay implements LoopService {
     private final NodeContext node;
     private final LoopContext loop;
     private final ControlSender sender;
+    private final CallLimits limits = new CallLimits(this::isOperator);
     private final Map<Long, Call> callsById = new LinkedHashMap<>();
     private final LinkedHashMap<Long, Integer> callerAddressesByForwardedCallId = new LinkedHashMap<>();
 
@@ -75,14 +78,27 @@ public final class OperatorRelay implements LoopService {
      */
     @SuppressWarnings("FutureReturnValueIgnored") // The callback receives the failure.
     public void submitCommand(long commandId, int operatorId, String command, byte[] body, Callback callback) {
+        CallLimits.Caller caller;
+        try {
+            caller = limits.acquireCall(operatorId, /* isForwarded= */ false);
+        } catch (CommandException e) {
+            callback.onFailure(e.getReason(), e.getDetail());
+            return;
+        }
         callCommand(node::getNodeId, Invocation.createForClient(commandId, operatorId, command, body), SUBMIT_TIMEOUT)
                 .whenComplete((json, failure) -> {
+                    limits.releaseCall(caller);
                     if (failure instanceof CommandException refusal) {
                         callback.onFailure(refusal.getReason(), refusal.getDetail());
                     } else {
                         callback.onResult(json);
                     }
                 });
+    }
+
+    boolean isOperator(int accountId) {
+        Account account = node.getReferenceData().findAccount(accountId);
+        return account != null && account.role() == AccountRole.OPERATOR;
     }
 
     /**
@@ -101,10 +117,6 @@ public final class OperatorRelay implements LoopService {
                     new CommandException("a command's name is limited to " + CommandServer.MAX_NAME_LENGTH
                             + " characters and its body to " + Protocol.MAX_OPERATOR_BODY_BYTES + " bytes"));
         }
-        if (callsById.size() >= MAX_CALL_COUNT) {
-            return CompletableFuture.failedFuture(
-                    new CommandException(Reason.OVERLOADED, MAX_CALL_COUNT + " commands are unanswered"));
-        }
         Call call =
                 new Call(target, invocation, loop.getTimeSource().getMonotonicNanos() + timeout.toNanos(), mayUseProxy);
         callsById.put(loop.getRandom().nextLong(), call);
@@ -118,7 +130,7 @@ public final class OperatorRelay implements LoopService {
      */
     void forwardCall(long callId, int callerAddress, int nodeId, Invocation invocation) {
         callerAddressesByForwardedCallId.put(callId, callerAddress);
-        if (callerAddressesByForwardedCallId.size() > MAX_CALL_COUNT) {
+        if (callerAddressesByForwardedCallId.size() > MAX_FORWARDED_CALL_COUNT) {
             callerAddressesByForwardedCallId.pollFirstEntry();
         }
         sendCall(callId, nodeId, invocation);

@@ -130,7 +130,9 @@ final class SessionRegistry {
                     "dropCopy is for operators and viewers, and cancelOnDisconnectMillis for others");
         } else if (disconnectTimeoutMillis < 0) {
             session.logOut(Reason.INVALID_ARGUMENT, "cancelOnDisconnectMillis must not be negative");
-        } else if (context.getSubscribers().countSessions(accountId) >= MAX_SUBSCRIBERS_PER_ACCOUNT) {
+        } else if (context.getSubscribers()
+                        .countSessions(accountId, session.getAccount().id())
+                >= MAX_SUBSCRIBERS_PER_ACCOUNT) {
             session.logOut(
                     Reason.OVERLOADED, "the account already has " + MAX_SUBSCRIBERS_PER_ACCOUNT + " sessions here");
         } else {

@@ -21,8 +21,11 @@ final class SubscriberTable {
         return slot >= 0 && slot < firstSessionsBySlot.length ? firstSessionsBySlot[slot] : null;
     }
 
-    long countSessions(int accountId) {
-        return streamSessions(accountId).count();
+    /** Counts the sessions of {@code ownerId} that get the reports of {@code accountId}, which may stand for all. */
+    long countSessions(int accountId, int ownerId) {
+        return streamSessions(accountId)
+                .filter(session -> session.getAccount().id() == ownerId)
+                .count();
     }
 
     void addSession(Session session) {

@@ -118,6 +118,24 @@ class AccessControlTest extends VenueFixture {
     }
 
     @Test
+    void countsTheDropCopiesOfEachAccountByThemselves() {
+        venue.changeAccount(
+                "dealer-2",
+                account -> new Account(account.id(), account.name(), AccountRole.VIEWER, account.secretHash()));
+        List<FakeClient> viewers = IntStream.range(0, 65)
+                .mapToObj(_ ->
+                        venue.openConnection("a1").logOn("dealer-2", SECRET).subscribe(0, true))
+                .toList();
+        FakeClient operator =
+                venue.openConnection("a1").logOn("operator", SECRET).subscribe(0, true);
+        venue.runMillis(5);
+        buyUnits(trader, 1, 1);
+
+        assertThat(viewers).filteredOn(viewer -> viewer.closed).hasSize(1);
+        assertThat(operator.reports).hasSize(2);
+    }
+
+    @Test
     void closesASessionWhoseSecretWasReplaced() {
         venue.changeAccount("trader-1", account -> account.withSecretHash(SecretHash.hashSecret("new")));
         venue.changeAccount("dealer-1", account -> account.withSecretHash(SecretHash.hashSecret("new")));
