@@ -59,7 +59,7 @@ public final class BuyWithRecovery implements SessionListener {
 
             // The id and the site are stored before the order is sent, so that a restart repeats it and places no second order.
             application.saveState(session, requestId, firstSite);
-            RequestHandle handle = isRestart ? session.resend(order, firstSite) : session.submit(order);
+            RequestHandle handle = isRestart ? session.resend(order, firstSite) : session.submit(order, firstSite);
             long filledQuantity = awaitFilledQuantity(session, order, handle);
             State savedState = application.saveState(session, requestId, firstSite);
             System.out.println("filled " + filledQuantity + ", booked " + savedState.bookedQuantity());

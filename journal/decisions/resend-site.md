@@ -17,4 +17,7 @@ The site is known if the application states it, if this session sent the first c
 The first fix covered only the JSON session, because the Java manual said "at the same site". A tester then traded twice with `resend` after a move. A site in the resume token would have spared Java programs
 the new argument, but a program can move, send and die before it stores its next token.
 
+The manual then said to store `getLogon().getSite()`. A second tester sent an order between a move and its logon, stored the old site, and traded twice. Any read of the site can race with a move, so `submit(request, site)`
+binds the first copy to the stored site. Rejecting every request during a move would break programs that never resend, and would leave that race.
+
 Refusing the other resends with `OUTCOME_UNKNOWN` would be as safe, but a program that only ever resends would never get an answer.

@@ -40,8 +40,11 @@ class ResendSiteTest extends SmallClusterFixture {
 
             var _ = session.moveToSite(cluster.getConfiguration().getClientAddresses(1), MovePolicy.ACCEPT_OLDER_STATE);
             RequestHandle resend = session.resend(order, /* firstSite= */ 0);
+            RequestHandle newOrder = session.submit(
+                    Order.buy(session.nextRequestId(), order.instrument(), order.price(), 10), /* site= */ 0);
 
             assertThat(first.getFilledQuantity()).isEqualTo(10);
+            assertThat(newOrder.getOutcome().join().detail()).isEqualTo("the session is not at site a");
             assertThat(resend.getConfirmation().join().reports())
                     .map(Report::eventId)
                     .isEqualTo(first.reports().stream().map(Report::eventId).toList());

@@ -127,12 +127,32 @@ public final class Session implements AutoCloseable {
     /** Sends {@code request} and returns futures for its answers, which the listener receives as well. */
     public RequestHandle submit(Request request) {
         RequestHandle handle = new RequestHandle(request);
+        driver.enqueueTask(() -> sendTrackedRequest(handle));
+        return handle;
+    }
+
+    /**
+     * Like {@link #submit(Request)}, but rejects a posting, amend or order with {@code UNAVAILABLE} unless it goes to
+     * {@code site}. Use it for a request that is stored with its site, because {@link #getLogon} lags a move.
+     */
+    public RequestHandle submit(Request request, int site) {
+        Objects.checkIndex(site, Protocol.MAX_SITE_COUNT);
+        RequestHandle handle = new RequestHandle(request);
         driver.enqueueTask(() -> {
-            if (tracker.trackRequest(handle)) {
-                driver.getCore().sendRequest(request);
+            if (request.isCancel() || tracker.getCurrentSite() == site) {
+                sendTrackedRequest(handle);
+            } else {
+                tracker.rejectRequest(
+                        handle, Reason.UNAVAILABLE, "the session is not at site " + Protocol.formatSite(site));
             }
         });
         return handle;
+    }
+
+    private void sendTrackedRequest(RequestHandle handle) {
+        if (tracker.trackRequest(handle)) {
+            driver.getCore().sendRequest(handle.getRequest());
+        }
     }
 
     /**
@@ -150,7 +170,7 @@ public final class Session implements AutoCloseable {
     /**
      * Like {@link #resend(Request)}, but starts a request that never arrived if the session is at {@code firstSite}.
      *
-     * @param firstSite the {@link LogonDetails#getSite} of the session that may have sent the first copy
+     * @param firstSite the site with which the first copy may have been passed to {@link #submit(Request, int)}
      */
     public RequestHandle resend(Request request, int firstSite) {
         return startResend(request, Objects.checkIndex(firstSite, Protocol.MAX_SITE_COUNT));
