@@ -8,8 +8,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Compares uncontended orders with one central book; see {@link CentralBookRun}. {@code -DfirstSeed} and
- * {@code -DseedCount} select the seeds.
+ * Compares orders with one central book; see {@link CentralBookRun} and {@link ContendedBookRun}. {@code -DfirstSeed}
+ * and {@code -DseedCount} select the seeds.
  */
 class CentralBookPropertyTest {
     private static final long FIRST_SEED = Long.getLong("firstSeed", 1);
@@ -33,6 +33,22 @@ class CentralBookPropertyTest {
         assertThatThrownBy(
                         () -> countComparedOrders(ForecastFeature.WHOLE_FILLS.getBit(), /* hasBlockedDealer= */ false))
                 .hasMessageContaining("fills of order");
+    }
+
+    @Test
+    void contendedOrderGetsWhatIsLeftForItAheadOfYoungerOnes() {
+        assertThat(countContendedFills(EntryWriter.MAX_RULES_VERSION)).isGreaterThan(SEED_COUNT);
+    }
+
+    @Test
+    void contendedPropertyFailsUnderRulesVersion6() {
+        assertThatThrownBy(() -> countContendedFills(6)).hasMessageContaining(" of seed ");
+    }
+
+    private static long countContendedFills(int rulesVersion) {
+        return LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+                .map(seed -> new ContendedBookRun(seed, rulesVersion).sendRequests())
+                .sum();
     }
 
     private static long countComparedOrders(int disabledFeatures, boolean hasBlockedDealer) {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.engine.SortedBook.Fill;
 import dev.mulberry.engine.SortedBook.Posting;
 import dev.mulberry.engine.command.PolicyKind;
+import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.policy.ForecastFeature;
@@ -251,14 +252,16 @@ final class CentralBookRun {
         venue.advance(maxDelayMillis);
     }
 
-    private static List<Fill> listFills(TestSite site, long orderId) {
+    static List<Fill> listFills(TestSite site, long orderId) {
         return site.findAnswers(orderId).stream()
                 .filter(event -> event.getType() == EventType.FILL)
-                .map(fill -> new Fill(
-                        fill.get(EventField.POSTING_REQUEST_ID),
-                        fill.get(EventField.PRICE),
-                        fill.get(EventField.QUANTITY)))
+                .map(CentralBookRun::readFill)
                 .toList();
+    }
+
+    static Fill readFill(Event fill) {
+        return new Fill(
+                fill.get(EventField.POSTING_REQUEST_ID), fill.get(EventField.PRICE), fill.get(EventField.QUANTITY));
     }
 
     private TestSite drawSite() {

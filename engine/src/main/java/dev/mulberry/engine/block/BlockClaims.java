@@ -12,6 +12,7 @@ import dev.mulberry.engine.matching.Matcher;
 import dev.mulberry.engine.matching.Order;
 import dev.mulberry.engine.matching.SearchLimit;
 import dev.mulberry.engine.matching.WaitingOrders;
+import dev.mulberry.engine.policy.Policies;
 import dev.mulberry.engine.policy.QuotaMover;
 import dev.mulberry.engine.policy.QuotaRequester;
 import dev.mulberry.engine.site.ShardClock;
@@ -32,11 +33,15 @@ public final class BlockClaims {
     private final RemoteClaims remoteClaims;
     private final ClaimQueue queue;
     private final CentralMatch match;
+    private final Policies policies;
+    private final DeferredSupplies deferredSupplies;
+    private final ClaimSupplier supplier;
 
     public BlockClaims(
             ShardState state,
             EventLog log,
             WaitingOrders orders,
+            Policies policies,
             Matcher matcher,
             QuotaMover mover,
             QuotaRequester requester,
@@ -50,6 +55,9 @@ public final class BlockClaims {
         remoteClaims = new RemoteClaims(state);
         queue = new ClaimQueue(state, orders, remoteClaims);
         match = new CentralMatch(state, matcher, search);
+        this.policies = policies;
+        deferredSupplies = new DeferredSupplies(state.store());
+        supplier = new ClaimSupplier(state, policies, mover, match, deferredSupplies);
     }
 
     /** Logs the claim of the waiting order in {@code row}, and returns the shard time at which to repeat it. */
@@ -59,6 +67,13 @@ public final class BlockClaims {
         int excludedSite = !state.contacts().isAvailable(firstPeer)
                 ? firstPeer
                 : state.contacts().isAvailable(secondPeer) ? Event.UNKNOWN_SITE : secondPeer;
+        long timestamp = orders.getTimestamp(row);
+        boolean hasRested = policies.hasContentionRules()
+                && orders.hasRested(row, state.clock().getShardTimeNanos());
+        if (hasRested) {
+            queue.loadClaims(order.getBook(), row);
+            timestamp = queue.truncateAtOrder(row);
+        }
         log.append(log.beginEvent(EventType.FILLS_CLAIMED)
                 .set(EventField.INSTRUMENT_ID, order.getInstrumentId())
                 .set(
@@ -67,10 +82,13 @@ public final class BlockClaims {
                 .set(EventField.PRICE, order.getPrice())
                 .set(EventField.QUANTITY, order.getRemaining())
                 .set(EventField.MIN_QUANTITY, order.getRequiredQuantity())
-                .set(EventField.PRIORITY_TIMESTAMP, orders.getTimestamp(row))
+                .set(EventField.PRIORITY_TIMESTAMP, timestamp)
                 .set(EventField.SITE, excludedSite)
                 .set(EventField.FIRM_ID, order.getFirmId())
                 .set(EventField.ORDER_KEY, computeOrderKey(order.getAccountId(), order.getRequestId())));
+        if (hasRested && orders.getFirstClaimIndex(row) == 0) {
+            orders.setFirstClaimIndex(row, state.logs().getLastIndex(state.getLocalSite()));
+        }
         return requester.computeRetryNanos(row, RETRY_MARGIN_NANOS);
     }
 
@@ -81,7 +99,9 @@ public final class BlockClaims {
     public void recordClaim(int origin, Event claimed) {
         int book = state.books().findBook(claimed.getInstrumentId(), claimed.getSide());
         if (book != NO_ROW) {
-            long lifetimeNanos = state.getMaxRoundTripNanos() + 2 * RETRY_MARGIN_NANOS;
+            // The origin repeats the claim after its own longest round trip, which is at most twice this site's.
+            long lifetimeNanos =
+                    (policies.hasContentionRules() ? 2 : 1) * state.getMaxRoundTripNanos() + 2 * RETRY_MARGIN_NANOS;
             remoteClaims.addClaim(book, origin, claimed, state.clock().getShardTimeNanos() + lifetimeNanos);
             state.books().markReplenished(book);
         }
@@ -89,7 +109,7 @@ public final class BlockClaims {
 
     /** Takes a peer's fill of {@code book}, which can end a claim, or make another one need a different posting. */
     public void recordFill(int book, int origin, Event fill) {
-        if (remoteClaims.hasClaims(book)) {
+        if (remoteClaims.hasClaims(book) || hasLocalClaims(book)) {
             if (fill.hasFlag(Event.FLAG_QUEUED)) {
                 int orderKey = computeOrderKey(fill.getAccountId(), fill.getRequestId());
                 remoteClaims.reduceClaim(book, origin, orderKey, fill.get(EventField.REMAINING_QUANTITY));
@@ -111,6 +131,14 @@ public final class BlockClaims {
         }
     }
 
+    /** Most waiting orders of a hot book request quota instead, and release reserves for themselves. */
+    private boolean hasLocalClaims(int book) {
+        return orders.findOldestGathering(book) != NO_ROW
+                && policies.hasContentionRules()
+                && policies.allowsClaims()
+                && !policies.expectsContention(book, 0);
+    }
+
     /** Removes the book's expired claims, and returns whether any is left. */
     public boolean hasRemoteClaims(int book) {
         remoteClaims.removeExpiredClaims(book);
@@ -122,9 +150,34 @@ public final class BlockClaims {
      * call it.
      */
     public void serveClaims(int book) {
+        if (policies.hasContentionRules()) {
+            supplyClaims(book, Sites.EMPTY_SET);
+        } else {
+            serveClaimsUnderRules6(book);
+        }
+    }
+
+    /** Returns the shard time at which the rate limit allows {@link #runDeferredSupply}. */
+    public long getNextSupplyNanos() {
+        return deferredSupplies.getNextDueNanos();
+    }
+
+    public void runDeferredSupply() {
+        int book = deferredSupplies.getNextBook();
+        search.beginSearch(/* isLong= */ true);
+        supplyClaims(book, Sites.toSet(deferredSupplies.takeNextRecipient()));
+    }
+
+    private void supplyClaims(int book, int dueSites) {
+        queue.loadClaims(book, NO_ROW);
+        match.takeClaims(book, queue);
+        supplier.supplyClaims(book, dueSites);
+    }
+
+    private void serveClaimsUnderRules6(int book) {
         queue.loadRemoteClaims(book, Long.MAX_VALUE);
         int row = orders.findOldestGathering(book);
-        for (int count = 0; row != NO_ROW && count < ClaimQueue.MAX_LOCAL_CLAIMS; count++) {
+        for (int count = 0; row != NO_ROW && count < ClaimQueue.RULES_6_MAX_LOCAL_CLAIMS; count++) {
             if (!orders.isWithdrawn(row, state.withdrawals())) {
                 queue.addWaitingOrder(row);
             }
@@ -146,8 +199,10 @@ public final class BlockClaims {
 
     /** Like {@link #serveClaims}, as a step of its own. */
     public void runServingStep(int book) {
-        search.beginSearch(/* isLong= */ true);
-        serveClaims(book);
+        if (hasRemoteClaims(book) || hasLocalClaims(book)) {
+            search.beginSearch(/* isLong= */ true);
+            serveClaims(book);
+        }
     }
 
     /** Releases this site's reserve of each posting of the last match whose share is short. */
@@ -171,7 +226,7 @@ public final class BlockClaims {
     }
 
     /**
-     * Returns 31 bits, which distinguish the at most 8 claims of a book. A collision misdirects quota until the claims
+     * Returns 31 bits, which distinguish the few claims of a book. A collision misdirects quota until the claims
      * expire.
      */
     private static int computeOrderKey(int accountId, long requestId) {

@@ -13,6 +13,7 @@ import dev.mulberry.engine.policy.Policies;
 import dev.mulberry.engine.policy.QuotaMover;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.WorkBudget;
+import java.util.function.IntToLongFunction;
 
 /** Makes those fills of one central book that this site's shares already cover, in order, and no other. */
 public final class BlockMatcher {
@@ -28,6 +29,10 @@ public final class BlockMatcher {
         CLAIM,
         /** Earlier orders need all that is left. */
         YIELD,
+        /** Likewise, but their sites lack some of it, so that they may yet fail. */
+        YIELD_TO_UNSUPPLIED,
+        /** The shares cover the next fill, but the claim of an older resting order may be on its way. */
+        AWAIT_PEERS,
         SUSPENDED
     }
 
@@ -42,7 +47,9 @@ public final class BlockMatcher {
     private final BlockClaims claims;
     private final ClaimQueue queue;
     private final CentralMatch match;
+    private final ClaimCongestion congestion;
     private final Claim claim = new Claim();
+    private final IntToLongFunction shareLimits = this::computeShareLimit;
 
     public BlockMatcher(
             ShardState state,
@@ -63,6 +70,7 @@ public final class BlockMatcher {
         this.claims = claims;
         queue = claims.getQueue();
         match = claims.getMatch();
+        congestion = new ClaimCongestion(state, policies);
     }
 
     /**
@@ -76,6 +84,14 @@ public final class BlockMatcher {
                 && canClaim(order);
     }
 
+    /** Returns whether the order may log a claim, whatever its book offers now. */
+    public boolean allowsClaim(Order order, int row) {
+        return policies.allowsClaims()
+                && canClaim(order)
+                && (row == NO_ROW || !isContended(order, row))
+                && loadEarlierClaims(order, row);
+    }
+
     /** Takes an order that has just begun to wait. Rules without claims must leave its row as their releases did. */
     public void recordArrival(int row) {
         if (policies.allowsClaims()) {
@@ -87,6 +103,7 @@ public final class BlockMatcher {
         if (!loadEarlierClaims(order, row)) {
             return Result.MATCH_SHARES;
         }
+        congestion.recordClaims(order.getBook(), queue);
         int coveredCount = matchAfterEarlierClaims(order);
         if (coveredCount < match.getFillCount() && !match.isTruncated() && mover.isReleaseImmediate()) {
             claims.releaseReserves();
@@ -97,16 +114,89 @@ public final class BlockMatcher {
         }
 
         long bestTakenRank = match.findBestTakenRank(order.getFirmId());
+        if (coveredCount > 0 && row != NO_ROW && awaitsOlderClaims(row)) {
+            return Result.AWAIT_PEERS;
+        }
+        boolean followsUnsuppliedClaims = policies.hasContentionRules() && !match.isSupplied();
         int fillCount = logFills(order, coveredCount);
         if (fillCount < match.getFillCount()) {
             return fillCount == 0 || fillCount == coveredCount ? Result.CLAIM : Result.SUSPENDED;
         }
-        return bestTakenRank <= order.getLimitRank() ? Result.YIELD : Result.COMPLETE;
+        if (bestTakenRank > order.getLimitRank()) {
+            return Result.COMPLETE;
+        }
+        return followsUnsuppliedClaims ? Result.YIELD_TO_UNSUPPLIED : Result.YIELD;
+    }
+
+    /**
+     * Keeps the {@link Matcher} from what the claims before the waiting order in {@code row} need, and returns the
+     * worst rank at which that order may meanwhile fill under price protection. The caller removes the matcher's
+     * limits.
+     */
+    public long withholdClaimedShares(Order order, int row) {
+        if (!policies.hasContentionRules()
+                || !policies.allowsClaims()
+                || (hasLaterOrder(order, row) && isHot(order))
+                || !orders.reachesRank(row, postings.findBestRank(order.getBook(), Postings.WEIGHT_TRADABLE))) {
+            return order.getLimitRank();
+        }
+        loadEarlierClaims(order, row);
+        match.takeClaims(order.getBook(), queue);
+        long bestTakenRank = match.findBestTakenRank(order.getFirmId());
+        if (bestTakenRank <= order.getLimitRank()) {
+            matcher.setShareLimits(shareLimits);
+        }
+        if (order.getQuotaWaitNanos() < state.getMaxRoundTripNanos()) {
+            return order.getLimitRank();
+        }
+        return match.awaitsReduction() ? Long.MIN_VALUE : order.computeProtectedRank(bestTakenRank);
+    }
+
+    /** Returns what a fill may take of the share, so that it leaves the taken fills possible and a valid share. */
+    private long computeShareLimit(int posting) {
+        long share = escrow.getSpendableShare(posting);
+        int index = match.getClaimedQuantities().findIndex(posting);
+        long limit = index == ClaimedQuantities.ABSENT
+                ? share
+                : Math.clamp(match.computeSurplus(index), 0, computeUnclaimedShare(posting));
+        return limit == share ? share : Math.max(0, Math.min(limit, share - escrow.getMinFillQuantity(posting)));
+    }
+
+    /**
+     * Resting orders claim when their sites learn of a change, which one site does before the others. A peer logs its
+     * claims together with its acknowledgement of this order's.
+     */
+    private boolean awaitsOlderClaims(int row) {
+        long claimIndex = orders.getFirstClaimIndex(row);
+        int peers = state.contacts().getAvailableSites() & Sites.getPeerSet(state.getLocalSite());
+        return claimIndex != 0 && (peers & ~state.logs().getAcknowledgingSites(state.getLocalSite(), claimIndex)) != 0;
+    }
+
+    /** Returns the part of this site's share that its own earlier orders leave. */
+    private long computeUnclaimedShare(int posting) {
+        long claimedQuantity = policies.hasContentionRules()
+                ? match.getClaimedQuantities().findQuantity(posting, state.getLocalSite())
+                : 0;
+        return Math.max(0, escrow.getSpendableShare(posting) - claimedQuantity);
+    }
+
+    /**
+     * Returns whether the order gathers, and does not wait for whole fills, because claims have piled up in its book.
+     */
+    public boolean isCongested(Order order) {
+        return congestion.checkOrder(order.getBook(), order.getFilled() + order.getRemaining());
     }
 
     private boolean isContended(Order order, int row) {
-        return policies.getForecast().hasOrderAfter(order.getBook(), orders.getArrivalNanos(row))
-                && policies.expectsContention(order.getBook(), order.getFilled() + order.getRemaining());
+        return hasLaterOrder(order, row) && (isHot(order) || isCongested(order));
+    }
+
+    private boolean hasLaterOrder(Order order, int row) {
+        return policies.getForecast().hasOrderAfter(order.getBook(), orders.getArrivalNanos(row));
+    }
+
+    private boolean isHot(Order order) {
+        return policies.expectsContention(order.getBook(), order.getFilled() + order.getRemaining());
     }
 
     private boolean isCoveredByBestPosting(Order order) {
@@ -129,6 +219,17 @@ public final class BlockMatcher {
      * compete here.
      */
     private boolean loadEarlierClaims(Order order, int row) {
+        if (!policies.hasContentionRules()) {
+            return loadEarlierClaimsUnderRules6(order, row);
+        }
+        queue.loadClaims(order.getBook(), row);
+        if (row != NO_ROW) {
+            queue.truncateAtOrder(row);
+        }
+        return queue.countLocalClaims() < ClaimQueue.MAX_LOCAL_CLAIMS;
+    }
+
+    private boolean loadEarlierClaimsUnderRules6(Order order, int row) {
         int book = order.getBook();
         queue.loadRemoteClaims(book, row == NO_ROW ? Long.MAX_VALUE : orders.getTimestamp(row));
         if (!state.books().hasWaitingOrders(book)) {
@@ -138,7 +239,7 @@ public final class BlockMatcher {
         boolean precedes = true;
         int other = orders.findBest(book);
         for (int count = 0; orders.reachesRank(other, bestRank); count++, other = orders.findNextInBook(other)) {
-            if (count == ClaimQueue.MAX_LOCAL_CLAIMS) {
+            if (count == ClaimQueue.RULES_6_MAX_LOCAL_CLAIMS) {
                 return false;
             }
             precedes &= other != row && orders.getLimitRank(other) >= order.getLimitRank();
@@ -151,15 +252,11 @@ public final class BlockMatcher {
 
     /** Returns how many of the order's first fills it can make now. */
     private int matchAfterEarlierClaims(Order order) {
-        match.beginBook(order.getBook());
-        for (int index = 0; index < queue.getCount(); index++) {
-            match.matchClaim(queue.getClaim(index));
-            match.takeFills(queue.getClaim(index));
-        }
+        match.takeClaims(order.getBook(), queue);
         claim.loadOrder(
                 order, Long.MAX_VALUE, state.getLocalSite(), state.contacts().getAvailableSites());
         match.matchClaim(claim);
-        return countCoveredFills(order);
+        return match.awaitsReduction() ? 0 : countCoveredFills(order);
     }
 
     /**
@@ -178,7 +275,7 @@ public final class BlockMatcher {
             int posting = match.getPosting(fill);
             long quantity = match.getQuantity(fill);
             long required = order.getRequiredQuantity() - (order.getRemaining() - remaining);
-            if (escrow.computeLocalFillQuantity(posting, remaining, required) != quantity
+            if (escrow.computeFillQuantity(posting, computeUnclaimedShare(posting), remaining, required) != quantity
                     || escrow.hasPredecessorBalances(posting)
                     || postings.getRank(posting) > maxRank
                     || (followsClaims && posting != skipBlockedPostings(order, nextLocal, remaining))) {

@@ -8,6 +8,7 @@ import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.matching.Matcher;
 import dev.mulberry.engine.matching.SearchLimit;
+import dev.mulberry.engine.policy.Policies;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.SumTrees;
 import org.agrona.collections.Int2IntHashMap;
@@ -49,9 +50,17 @@ final class CentralMatch {
     /** By fill and site, what that site must send to the claim's site. */
     private final LongArrayList contributions = new LongArrayList();
 
+    private final ClaimedQuantities claimed = new ClaimedQuantities();
+
     private int book;
+    private boolean hasContentionRules;
+
+    /** The visited postings that were the first of their claims, which the number of claims bounds. */
+    private int firstVisitCount;
+
     private int visitedCount;
     private boolean truncated;
+    private boolean awaitsReduction;
 
     CentralMatch(ShardState state, Matcher matcher, SearchLimit search) {
         this.state = state;
@@ -64,14 +73,31 @@ final class CentralMatch {
 
     void beginBook(int newBook) {
         book = newBook;
+        hasContentionRules = state.controls().getRulesVersion() >= Policies.CONTENTION_RULES_VERSION;
         visitedCount = 0;
+        firstVisitCount = 0;
+        claimed.clear();
         truncated = false;
+        awaitsReduction = false;
 
         remainingHoldings.clear();
         for (int index = 0; index < takenPostings.size(); index++) {
             holdingOffsets.remove(takenPostings.getInt(index));
         }
         takenPostings.clear();
+    }
+
+    /** Begins a match of {@code newBook}, and takes the fills of all claims of {@code queue}. */
+    void takeClaims(int newBook, ClaimQueue queue) {
+        beginBook(newBook);
+        for (int index = 0; index < queue.getCount(); index++) {
+            matchClaim(queue.getClaim(index));
+            takeFills(queue.getClaim(index));
+            awaitsReduction |= hasContentionRules
+                    && getFillCount() == 0
+                    && queue.getClaim(index).requiredQuantity > 1
+                    && postings.getFrozenPostings().containsBook(book);
+        }
     }
 
     /**
@@ -82,8 +108,9 @@ final class CentralMatch {
         clearFills();
         long remaining = claim.quantity;
         int posting = trees.findFirstWeighted(book, Postings.WEIGHT_OFFERED);
+        firstVisitCount += hasContentionRules ? 1 : 0;
         while (posting != NO_ROW && postings.getRank(posting) <= claim.limitRank) {
-            if (visitedCount == MAX_VISITED_POSTINGS || !search.tryVisitRow(visitedCount++)) {
+            if (visitedCount == MAX_VISITED_POSTINGS || !search.tryVisitRow(visitedCount++ - firstVisitCount)) {
                 truncated = true;
                 break;
             }
@@ -102,6 +129,7 @@ final class CentralMatch {
     void takeFills(Claim claim) {
         for (int fill = 0; fill < getFillCount(); fill++) {
             int posting = getPosting(fill);
+            claimed.addFill(claim, posting, getQuantity(fill));
             loadHoldings(posting);
             holdings[claim.site] -= getQuantity(fill);
             for (int site = 0; site < MAX_SITE_COUNT; site++) {
@@ -134,6 +162,44 @@ final class CentralMatch {
             }
         }
         return bestRank;
+    }
+
+    /** Returns whether a claim took nothing that may reach its minimum, with any postings, once a reduction ends. */
+    boolean awaitsReduction() {
+        return awaitsReduction;
+    }
+
+    ClaimedQuantities getClaimedQuantities() {
+        return claimed;
+    }
+
+    /** Returns what the available sites hold of the claimed posting {@code index} beyond the taken fills. */
+    long computeSurplus(int index) {
+        long surplus = 0;
+        for (int site = 0; site < MAX_SITE_COUNT; site++) {
+            if (Sites.contains(state.contacts().getAvailableSites(), site)) {
+                surplus += getUsableHolding(claimed.getPosting(index), site) - claimed.getQuantity(index, site);
+            }
+        }
+        return surplus;
+    }
+
+    /** Returns whether a site can fill {@code quantity} from {@code holding}, and leave a valid remainder. */
+    boolean coversQuantity(int posting, long holding, long quantity) {
+        return holding == quantity || holding >= quantity + escrow.getMinFillQuantity(posting);
+    }
+
+    /** Returns whether each site holds all fills that its claims have taken. */
+    boolean isSupplied() {
+        for (int index = 0; index < claimed.getPostingCount(); index++) {
+            int posting = claimed.getPosting(index);
+            for (int site = 0; site < MAX_SITE_COUNT; site++) {
+                if (!coversQuantity(posting, getUsableHolding(posting, site), claimed.getQuantity(index, site))) {
+                    return false;
+                }
+            }
+        }
+        return true;
     }
 
     int getFillCount() {
@@ -189,14 +255,25 @@ final class CentralMatch {
         }
     }
 
-    private long getUsableHolding(int posting, int site) {
+    long getUsableHolding(int posting, int site) {
         if (site != state.getLocalSite()) {
-            return escrow.getHolding(posting, site);
+            return escrow.getHolding(posting, site) + getOutgoingRelease(posting, site);
         }
         if (escrow.hasPredecessorBalances(posting)) {
             return 0;
         }
-        return state.isReserveUsable() ? escrow.getHolding(posting, site) : escrow.getSpendableShare(posting);
+        if (!state.isReserveUsable()) {
+            return escrow.getSpendableShare(posting);
+        }
+        return escrow.getHolding(posting, site)
+                - getOutgoingRelease(posting, Sites.getFirstPeer(site))
+                - getOutgoingRelease(posting, Sites.getSecondPeer(site));
+    }
+
+    private long getOutgoingRelease(int posting, int peer) {
+        return hasContentionRules && escrow.hasUndecidedMove(posting)
+                ? state.reserves().getOutgoingRelease(posting, peer)
+                : 0;
     }
 
     private void clearFills() {

@@ -20,6 +20,12 @@ final class Claim {
     /** The row in {@link RemoteClaims}, or {@code NO_ROW} for an order of this site. */
     int remoteRow;
 
+    /** The row in {@code WaitingOrders} of a claim that a {@link ClaimQueue} has of this site, or {@code NO_ROW}. */
+    int orderRow;
+
+    /** Whether that order {@code hasRested}. */
+    boolean hasRested;
+
     void loadOrder(Order order, long orderTimestamp, int localSite, int localSourceSites) {
         site = localSite;
         firmId = order.getFirmId();

@@ -6,13 +6,16 @@ import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.ledger.Books;
 import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.policy.Policies;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.KeyedRows;
 import dev.mulberry.engine.state.RowLayout;
 
 /** The peers' claims, by book. A claim ends with its order, or expires unless the order repeats it. */
 final class RemoteClaims extends KeyedRows {
-    static final int MAX_CLAIMS_PER_BOOK = 8;
+    static final int MAX_CLAIMS_PER_BOOK = 2 * ClaimQueue.MAX_LOCAL_CLAIMS;
+
+    private static final int RULES_6_MAX_CLAIMS_PER_BOOK = 8;
 
     private static final RowLayout LAYOUT = KeyedRows.createLayout();
     private static final int SITE = LAYOUT.addInt();
@@ -56,7 +59,10 @@ final class RemoteClaims extends KeyedRows {
         table.set(row, LIMIT_RANK, Books.computeRank(claimed.getSide(), claimed.get(EventField.PRICE)));
         table.set(row, QUANTITY, claimed.get(EventField.QUANTITY));
         table.set(row, REQUIRED_QUANTITY, claimed.get(EventField.MIN_QUANTITY));
-        if (state.books().getRecords().getInt(book, Books.CLAIM_COUNT) > MAX_CLAIMS_PER_BOOK) {
+        int maxCount = state.controls().getRulesVersion() >= Policies.CONTENTION_RULES_VERSION
+                ? MAX_CLAIMS_PER_BOOK
+                : RULES_6_MAX_CLAIMS_PER_BOOK;
+        if (state.books().getRecords().getInt(book, Books.CLAIM_COUNT) > maxCount) {
             removeClaim(book, findYoungestClaim(book));
         }
     }
@@ -103,11 +109,13 @@ final class RemoteClaims extends KeyedRows {
         claim.quantity = table.get(row, QUANTITY);
         claim.requiredQuantity = table.get(row, REQUIRED_QUANTITY);
         claim.remoteRow = row;
+        claim.orderRow = NO_ROW;
+        claim.hasRested = false;
     }
 
     /**
-     * Returns the reserve that this site has released to the claim. The ledger counts it here until the release is
-     * acknowledged.
+     * Returns the reserve that this site has released to the claim under rules version 6. The ledger counts it here
+     * until the release is acknowledged.
      */
     long getReleasedQuantity(int row) {
         return table.get(row, RELEASED_QUANTITY);

@@ -106,6 +106,8 @@ public final class Postings extends RequestRows {
     /** Holds each live posting at most once. */
     private final RowQueue reviewQueue;
 
+    private final FrozenPostings frozenPostings = new FrozenPostings();
+
     /** A hint that changes no result, so not part of the state. */
     private int expectedPosting;
 
@@ -124,12 +126,16 @@ public final class Postings extends RequestRows {
         store.addScalar("postings.minimumCount", () -> minimumCount, value -> minimumCount = value);
         reviewQueue = new RowQueue(store, "postings.reviewQueue", 1);
         meter = store.getRowMeter();
-        meter.setRestoreListener(this::countCancelledPostings);
+        meter.setRestoreListener(this::indexRestoredPostings);
     }
 
     /** Returns the trees, by book. Keys are (rank, priority timestamp); a threshold is the smallest valid fill. */
     public SumTrees getTrees() {
         return trees;
+    }
+
+    public FrozenPostings getFrozenPostings() {
+        return frozenPostings;
     }
 
     public CircularLists getAccountLists() {
@@ -307,6 +313,7 @@ public final class Postings extends RequestRows {
         if (hasAnyFlag(posting, FLAG_CANCELLED)) {
             meter.addCancelledPostings(getAccountId(posting), -1);
         }
+        indexIfFrozen(posting, false);
         treeWriter.remove(posting);
         accountLists.remove(getAccountId(posting), posting);
         deleteRow(posting);
@@ -314,7 +321,9 @@ public final class Postings extends RequestRows {
 
     /** Gives the posting a new price and time priority. */
     void repositionPosting(int posting, long price, long timestamp) {
+        indexIfFrozen(posting, false);
         treeWriter.move(getBook(posting), posting, Books.computeRank(getSide(posting), price), timestamp);
+        indexIfFrozen(posting, true);
         books.markRematchable(getBook(posting));
     }
 
@@ -352,6 +361,9 @@ public final class Postings extends RequestRows {
         if ((flag & FLAG_CANCELLED) != 0 && value != hasAnyFlag(posting, FLAG_CANCELLED)) {
             meter.addCancelledPostings(getAccountId(posting), value ? 1 : -1);
         }
+        if ((flag & FLAG_FROZEN) != 0 && value != hasAnyFlag(posting, FLAG_FROZEN)) {
+            indexFrozenPosting(posting, value);
+        }
         table.setBits(posting, FLAGS, flag, value);
     }
 
@@ -370,10 +382,27 @@ public final class Postings extends RequestRows {
         }
     }
 
-    private void countCancelledPostings() {
+    private void indexIfFrozen(int posting, boolean isIndexed) {
+        if (hasAnyFlag(posting, FLAG_FROZEN)) {
+            indexFrozenPosting(posting, isIndexed);
+        }
+    }
+
+    private void indexFrozenPosting(int posting, boolean isIndexed) {
+        if (isIndexed) {
+            frozenPostings.addPosting(getBook(posting), getRank(posting), posting);
+        } else {
+            frozenPostings.removePosting(getBook(posting), getRank(posting), posting);
+        }
+    }
+
+    private void indexRestoredPostings() {
         for (int posting = 1; posting <= getLastRow(); posting++) {
             if (isLive(posting) && hasAnyFlag(posting, FLAG_CANCELLED)) {
                 meter.addCancelledPostings(getAccountId(posting), 1);
+            }
+            if (isLive(posting)) {
+                indexIfFrozen(posting, true);
             }
         }
     }

@@ -12,6 +12,7 @@ import dev.mulberry.engine.state.RowQueue;
 import dev.mulberry.engine.state.SmallTable;
 import dev.mulberry.engine.state.StateStore;
 import java.util.Arrays;
+import org.agrona.collections.Long2LongCounterMap;
 
 /**
  * Decides which parks, releases and rollovers of each custodian take effect, and when its peers reclaim its reserve.
@@ -58,6 +59,9 @@ public final class Reserves {
      */
     private final long[] minMoveIndexes = new long[MAX_SITE_COUNT];
 
+    /** By posting and peer, the sums of this site's undecided releases. Derived, so not part of the state. */
+    private final Long2LongCounterMap outgoingReleases = new Long2LongCounterMap(0);
+
     private final OriginLogs logs;
     private final Membership membership;
     private final Escrow escrow;
@@ -70,6 +74,7 @@ public final class Reserves {
                 undecidedMoves,
                 index -> new RowQueue(store, "reserves.undecidedMoves" + index, MOVE_LAYOUT.getWidth()));
         store.addRestoreListener(() -> Arrays.fill(minMoveIndexes, 0));
+        store.addRestoreListener(this::sumOutgoingReleases);
         this.logs = logs;
         this.membership = membership;
         this.escrow = escrow;
@@ -103,6 +108,11 @@ public final class Reserves {
         return countVotes(localSite) > 0 && custodians.get(localSite, ROLLING_OVER) == 0;
     }
 
+    /** Returns what this site has released to {@code peer}. The ledger counts it here until the release is decided. */
+    public long getOutgoingRelease(int posting, int peer) {
+        return outgoingReleases.get((long) posting * MAX_SITE_COUNT + peer);
+    }
+
     /** Applies one item of a PARK or RELEASE event of the current epoch. */
     void applyMove(int custodian, long index, int posting, int recipient, long quantity) {
         custodians.set(custodian, HAS_PARKED, 1);
@@ -112,6 +122,7 @@ public final class Reserves {
         moves.set(move, MOVE_POSTING, posting);
         moves.set(move, MOVE_RECIPIENT, recipient);
         moves.set(move, MOVE_QUANTITY, quantity);
+        countOutgoingRelease(custodian, move, 1);
         chooseIfFenceIsImpossible(custodian);
     }
 
@@ -167,6 +178,23 @@ public final class Reserves {
         return undecidedMoves[custodian].append(index);
     }
 
+    private void sumOutgoingReleases() {
+        outgoingReleases.clear();
+        RowQueue moves = undecidedMoves[localSite];
+        for (int move = moves.getHead(); move != NO_ROW; move = moves.getNext(move)) {
+            countOutgoingRelease(localSite, move, 1);
+        }
+    }
+
+    private void countOutgoingRelease(int custodian, int move, int sign) {
+        RowQueue moves = undecidedMoves[custodian];
+        int recipient = moves.getInt(move, MOVE_RECIPIENT);
+        if (custodian == localSite && recipient != localSite && recipient != TO_RESERVE) {
+            outgoingReleases.addAndGet(
+                    moves.get(move, MOVE_POSTING) * MAX_SITE_COUNT + recipient, sign * moves.get(move, MOVE_QUANTITY));
+        }
+    }
+
     private void settleEpochs() {
         for (int custodian = 0; custodian < MAX_SITE_COUNT; custodian++) {
             if (countVotes(custodian) == 2) {
@@ -208,6 +236,7 @@ public final class Reserves {
                 move != NO_ROW && moves.get(move, MOVE_INDEX) <= lastIndex;
                 move = moves.getHead()) {
             int posting = moves.getInt(move, MOVE_POSTING);
+            countOutgoingRelease(custodian, move, -1);
             if (posting != NO_ROW) {
                 escrow.decideReserveMove(
                         posting, custodian, moves.getInt(move, MOVE_RECIPIENT), moves.get(move, MOVE_QUANTITY), chosen);

@@ -40,6 +40,12 @@ public final class AllowanceQueues {
         return orderCount == 0 || lists.getSize(book) == 0 ? NO_ROW : lists.getHead(book);
     }
 
+    /** Returns the order after {@code row} in the book's queue, or {@code NO_ROW}. */
+    public int findNext(int book, int row) {
+        int next = lists.getNext(row);
+        return next == lists.getHead(book) ? NO_ROW : next;
+    }
+
     public long getQuantity(int book) {
         return quantitiesByBook.get(book, 0);
     }

@@ -16,6 +16,8 @@ import dev.mulberry.engine.state.SumTrees;
 import dev.mulberry.engine.state.WorkBudget;
 import dev.mulberry.protocol.PriceType;
 import java.util.function.IntConsumer;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Fills an order from this site's shares, best price first and oldest first, at each posting's price. */
 public final class Matcher {
@@ -28,6 +30,9 @@ public final class Matcher {
      * most.
      */
     public static final int MAX_FILLS_TO_MINIMUM = 4096;
+
+    /** Earlier rules take a part of a posting even if the order can then never reach its minimum. */
+    private static final int FILLABLE_REMAINDER_RULES_VERSION = 7;
 
     private final ShardState state;
     private final Postings postings;
@@ -46,6 +51,9 @@ public final class Matcher {
     /** Whether the last walk met a posting that its order may not trade. Valid during one call too. */
     private boolean passedBlockedPosting;
 
+    /** By posting, what a walk may take of the share, or null for all of it. Valid during one attempt of an order. */
+    private @Nullable IntToLongFunction shareLimits;
+
     /** Creates a matcher that passes to {@code fillHandler} the posting of each fill. */
     public Matcher(ShardState state, EventLog log, SearchLimit search, IntConsumer fillHandler) {
         this.state = state;
@@ -58,6 +66,11 @@ public final class Matcher {
         this.search = search;
         evidence = new PriceEvidence(state, log);
         this.fillHandler = fillHandler;
+    }
+
+    /** Makes the walks leave some of the shares to other orders, until it is called with null. */
+    public void setShareLimits(@Nullable IntToLongFunction newShareLimits) {
+        shareLimits = newShareLimits;
     }
 
     /**
@@ -190,11 +203,15 @@ public final class Matcher {
                 break;
             }
             creditReclaimedReserve(posting);
-            long quantity =
-                    escrow.computeLocalFillQuantity(posting, remaining, required - (initialRemaining - remaining));
+            long missing = required - (initialRemaining - remaining);
+            long share = shareLimits == null ? escrow.getSpendableShare(posting) : shareLimits.applyAsLong(posting);
+            long quantity = escrow.computeFillQuantity(posting, share, remaining, missing);
+            if (quantity < missing && leavesUnfillableRemainder(posting, quantity, remaining)) {
+                quantity = 0;
+            }
             if (state.isBlocked(order.getFirmId(), posting)) {
                 passedBlockedPosting = true;
-            } else if (quantity == 0 && postings.getMinQuantity(posting) > 0) {
+            } else if (quantity == 0 && (postings.getMinQuantity(posting) > 0 || shareLimits != null)) {
                 skippedCount++;
             } else if (escrow.hasPredecessorBalances(posting)) {
                 // A scan is removing such shares, so a later walk gets further.
@@ -212,6 +229,16 @@ public final class Matcher {
             posting = trees.findNextEligible(posting, Postings.WEIGHT_TRADABLE, remaining);
         }
         return 0;
+    }
+
+    /**
+     * Returns whether a fill of {@code quantity} would leave the order less than the minimum fill quantity, only
+     * because other sites or the reserve hold the rest of the posting.
+     */
+    private boolean leavesUnfillableRemainder(int posting, long quantity, long remaining) {
+        return remaining - quantity < escrow.getMinFillQuantity(posting)
+                && quantity < escrow.getRemaining(posting)
+                && state.controls().getRulesVersion() >= FILLABLE_REMAINDER_RULES_VERSION;
     }
 
     /** Logs a fill that the caller has found valid. The caller flushes the quota moves that follow from it. */

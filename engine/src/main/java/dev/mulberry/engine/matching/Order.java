@@ -51,6 +51,10 @@ public final class Order {
         day = isDay;
     }
 
+    public void setLimitRank(long newLimitRank) {
+        limitRank = newLimitRank;
+    }
+
     /**
      * Sets how long the order waits, and for which prices. A negative {@code newPriceProtectionBps} selects the
      * default.

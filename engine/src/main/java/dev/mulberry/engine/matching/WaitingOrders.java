@@ -7,20 +7,37 @@ import dev.mulberry.engine.ledger.Books;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.Withdrawals;
 import dev.mulberry.engine.site.Controls;
+import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.state.CircularLists;
 import dev.mulberry.engine.state.RequestRows;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.StateStore;
 import dev.mulberry.engine.state.Table;
 import dev.mulberry.engine.state.Treaps;
+import java.util.List;
 
 /** This site's queued and resting orders: by name, by account, in price-time order per book, and by timer. */
 public final class WaitingOrders extends RequestRows {
     /** The expiry of a DAY order, and the time of a timer that is not set. */
     public static final long NEVER = Long.MAX_VALUE;
 
+    /** How far an order has come since its arrival. */
+    public enum Phase {
+        /** It has found nothing more to wait for, or it began to wait under rules without phases. */
+        RESTED,
+        /** It has waited for quota ever since its first match. */
+        FIRST_WAIT,
+        /** Its firm's daily limit, or another order's, has kept it from its first match. */
+        UNMATCHED
+    }
+
+    /** A row stores an index of this list. */
+    private static final List<Phase> PHASES = List.of(Phase.RESTED, Phase.FIRST_WAIT, Phase.UNMATCHED);
+
     /** From this version, a queued order's weight in its priority tree is its remaining quantity. */
     private static final int WEIGHTED_QUEUE_RULES_VERSION = 6;
+
+    private static final int FOLLOWER_REVIEW_RULES_VERSION = 7;
 
     private static final int TIMER_TREE = 0;
     private static final RowLayout LAYOUT = createLayout();
@@ -45,6 +62,9 @@ public final class WaitingOrders extends RequestRows {
     private static final int ALLOWANCE_WAIT_NANOS = LAYOUT.addLong();
     private static final int ARRIVAL_NANOS = LAYOUT.addLong();
     private static final int LACKS_ALLOWANCE = LAYOUT.addInt();
+    private static final int PHASE = LAYOUT.addInt();
+    private static final int MIN_RETRY_NANOS = LAYOUT.addLong();
+    private static final int FIRST_CLAIM_INDEX = LAYOUT.addLong();
 
     private static final int BOOK_QUEUED_QUANTITY = 0;
     private static final int BOOK_RESTING_COUNT = 1;
@@ -117,6 +137,48 @@ public final class WaitingOrders extends RequestRows {
 
     public void setArrivalNanos(int row, long timeNanos) {
         table.set(row, ARRIVAL_NANOS, timeNanos);
+    }
+
+    public Phase getPhase(int row) {
+        return PHASES.get(table.getInt(row, PHASE));
+    }
+
+    public void setPhase(int row, Phase phase) {
+        table.setInt(row, PHASE, PHASES.indexOf(phase));
+    }
+
+    /** Returns whether a central book would have the order among its resting ones, and not still be matching it. */
+    public boolean hasRested(int row, long nowNanos) {
+        return isResting(row)
+                && switch (getPhase(row)) {
+                    case RESTED -> true;
+                    case FIRST_WAIT ->
+                        nowNanos - getArrivalNanos(row)
+                                >= table.getInt(row, QUOTA_WAIT_MILLIS) * ShardClock.NANOS_PER_MILLI;
+                    case UNMATCHED -> false;
+                };
+    }
+
+    /**
+     * Returns the shard time from which a change of the book makes the order ask again before its timer, or 0 if the
+     * timer is no later than that.
+     */
+    public long getMinRetryNanos(int row) {
+        return table.get(row, MIN_RETRY_NANOS);
+    }
+
+    /** The value lasts until the order's timer changes. */
+    public void setMinRetryNanos(int row, long timeNanos) {
+        table.set(row, MIN_RETRY_NANOS, timeNanos);
+    }
+
+    /** Returns the index of the claim with which the order has ended its rest, or 0. */
+    public long getFirstClaimIndex(int row) {
+        return table.get(row, FIRST_CLAIM_INDEX);
+    }
+
+    public void setFirstClaimIndex(int row, long index) {
+        table.set(row, FIRST_CLAIM_INDEX, index);
     }
 
     /** Returns the shard time until which a resting order waits for a better price, or 0 if it does not. */
@@ -211,6 +273,18 @@ public final class WaitingOrders extends RequestRows {
         return table.getInt(row, REQUESTS_SINCE_FILL) - 1;
     }
 
+    public void resetRequestCount(int row) {
+        table.setInt(row, REQUESTS_SINCE_FILL, 0);
+    }
+
+    /** Has the book reviewed if other orders or claims may have yielded to an order that now needs less. */
+    public void wakeFollowers(int book) {
+        if (controls.getRulesVersion() >= FOLLOWER_REVIEW_RULES_VERSION
+                && (hasOrderWithTimer(book) || books.getRecords().getInt(book, Books.CLAIM_COUNT) > 0)) {
+            books.markReplenished(book);
+        }
+    }
+
     public void removeOrder(int row) {
         if (getReviewCursor(getBook(row)) == row) {
             setReviewCursor(getBook(row), findNextInBook(row));
@@ -218,6 +292,7 @@ public final class WaitingOrders extends RequestRows {
         leaveAllowanceQueue(row);
         setRemaining(row, 0);
         setTimer(row, NEVER);
+        wakeFollowers(getBook(row));
         bookTotals.add(getBook(row), BOOK_RESTING_COUNT, isResting(row) ? -1 : 0);
         priorityTrees.remove(getBook(row), row);
         accountLists.remove(getAccountId(row), row);
@@ -333,6 +408,11 @@ public final class WaitingOrders extends RequestRows {
         return table.getInt(row, TIMER_SET) != 0;
     }
 
+    /** Valid only for an order that {@link #hasTimer}. */
+    public long getTimerNanos(int row) {
+        return timers.getMajorKey(row);
+    }
+
     /** Replaces the order's timer; {@link #NEVER} removes it. */
     public void setTimer(int row, long timeNanos) {
         if (isGathering(row)) {
@@ -343,6 +423,7 @@ public final class WaitingOrders extends RequestRows {
             timers.remove(TIMER_TREE, row);
             bookTotals.add(getBook(row), BOOK_TIMER_COUNT, -1);
         }
+        setMinRetryNanos(row, 0);
         table.setInt(row, TIMER_SET, timeNanos == NEVER ? 0 : 1);
         if (timeNanos != NEVER) {
             timers.insert(TIMER_TREE, row, timeNanos, getTimestamp(row));

@@ -127,8 +127,10 @@ final class BookReviewer {
             if (skippedRowCount >= MAX_SKIPPED_ROWS_PER_STEP || spentBefore >= spentLimit) {
                 return row;
             }
-            // An order that is already gathering can only use a local share.
-            boolean needsAttempt = !orders.hasTimer(row) || orders.reachesRank(row, bestTradableRank);
+            // An order that asks again after one round trip anyway can only use a local share.
+            boolean needsAttempt = !orders.hasTimer(row)
+                    || orders.getMinRetryNanos(row) != 0
+                    || orders.reachesRank(row, bestTradableRank);
             budget.spendRows(needsAttempt ? ROWS_PER_ATTEMPT : 1);
             int nextRow = orders.findNextInBook(row);
             if (needsAttempt && executor.reviewOrder(row, quantityAhead)) {

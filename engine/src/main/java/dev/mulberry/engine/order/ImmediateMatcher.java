@@ -2,6 +2,7 @@ package dev.mulberry.engine.order;
 
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
+import dev.mulberry.engine.block.BlockMatcher;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.matching.MatchResult;
 import dev.mulberry.engine.matching.Matcher;
@@ -27,6 +28,7 @@ final class ImmediateMatcher {
     private final QuotaMover mover;
     private final SearchLimit search;
     private final PriceProtection protection;
+    private final BlockMatcher blockMatcher;
 
     ImmediateMatcher(
             Postings postings,
@@ -36,7 +38,8 @@ final class ImmediateMatcher {
             QuotaRequester requester,
             QuotaMover mover,
             SearchLimit search,
-            PriceProtection protection) {
+            PriceProtection protection,
+            BlockMatcher blockMatcher) {
         this.postings = postings;
         this.orders = orders;
         this.policies = policies;
@@ -45,6 +48,7 @@ final class ImmediateMatcher {
         this.mover = mover;
         this.search = search;
         this.protection = protection;
+        this.blockMatcher = blockMatcher;
     }
 
     /** Returns the result of the order's only match, or null if the order should claim what it has left. */
@@ -70,11 +74,17 @@ final class ImmediateMatcher {
         return isCovered && order.getRemaining() > 0 && result == MatchResult.COMPLETE ? null : result;
     }
 
+    /** Returns whether a new order would take the local shares up to {@code maxRank}, and they cover it. */
+    boolean fillsAtOnce(Order order, long maxRank) {
+        return prefersLocalFills(order) && matcher.isFillableInFull(order, maxRank);
+    }
+
     /** Returns whether the order prefers several local fills within its bound to a round trip. */
     private boolean prefersLocalFills(Order order) {
         return order.hasWideProtectionBound()
                 || !policies.isBlock(order.getBook(), order.getRemaining())
-                || policies.expectsContention(order.getBook(), order.getRemaining());
+                || policies.expectsContention(order.getBook(), order.getRemaining())
+                || blockMatcher.isCongested(order);
     }
 
     private boolean isQuotaUnlikelyToArrive(Order order) {

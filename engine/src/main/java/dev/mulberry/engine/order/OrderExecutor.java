@@ -16,7 +16,9 @@ import dev.mulberry.engine.matching.Order;
 import dev.mulberry.engine.matching.PriceEvidence;
 import dev.mulberry.engine.matching.SearchLimit;
 import dev.mulberry.engine.matching.WaitingOrders;
+import dev.mulberry.engine.matching.WaitingOrders.Phase;
 import dev.mulberry.engine.policy.Discount;
+import dev.mulberry.engine.policy.Policies;
 import dev.mulberry.engine.policy.QuotaGranter;
 import dev.mulberry.engine.policy.QuotaMover;
 import dev.mulberry.engine.policy.QuotaRequester;
@@ -36,6 +38,9 @@ import dev.mulberry.protocol.Reason;
 final class OrderExecutor {
     /** Resting orders poll on a common grid, so that they share entries. */
     private static final long POLL_INTERVAL_NANOS = 250 * ShardClock.NANOS_PER_MILLI;
+
+    /** No change of its book announces the end of a deferral, which lasts about a round trip. */
+    private static final long DEFERRAL_INTERVAL_NANOS = 5 * ShardClock.NANOS_PER_MILLI;
 
     /** An IOC or FOK order that would be suspended for longer expires as OVERLOADED. */
     private static final long MAX_SUSPENSION_NANOS = 1000 * ShardClock.NANOS_PER_MILLI;
@@ -65,6 +70,8 @@ final class OrderExecutor {
         REQUEST_PLANNED,
         /** The order claims the fills that it lacks. */
         CLAIM_PLANNED,
+        /** The order keeps its priority, and awaits the end of a reduction or the peers' claims. */
+        DEFERRED,
         /** Quota exists, but a request would not bring it. */
         UNOBTAINABLE,
         SOLD_OUT,
@@ -84,6 +91,7 @@ final class OrderExecutor {
     private final WorkBudget budget;
     private final EventLog log;
     private final WaitingOrders orders;
+    private final Policies policies;
     private final Matcher matcher;
     private final QuotaRequester requester;
     private final QuotaMover mover;
@@ -94,6 +102,7 @@ final class OrderExecutor {
     private final BlockClaims claims;
     private final AllowanceGate allowanceGate;
     private final AllowancePriority allowancePriority;
+    private final PendingReductions reductions;
     private final AccountPacer pacer;
     private final PriceEvidence evidence;
     private final Order waitingOrder = new Order();
@@ -107,10 +116,17 @@ final class OrderExecutor {
     /** The worst rank at which the last match was allowed to fill. Valid during one attempt too. */
     private long maxRank;
 
+    /** Likewise, the worst rank that price protection allows beside the shares that earlier claims need. */
+    private long maxRankAfterClaims;
+
+    /** Likewise, whether the attempt has passed the checks of the daily limits. */
+    private boolean hasMatched;
+
     OrderExecutor(
             ShardState state,
             EventLog log,
             WaitingOrders orders,
+            Policies policies,
             Matcher matcher,
             QuotaRequester requester,
             QuotaMover mover,
@@ -126,6 +142,7 @@ final class OrderExecutor {
         budget = state.budget();
         this.log = log;
         this.orders = orders;
+        this.policies = policies;
         this.matcher = matcher;
         this.requester = requester;
         this.mover = mover;
@@ -136,6 +153,7 @@ final class OrderExecutor {
         this.claims = claims;
         this.allowanceGate = allowanceGate;
         allowancePriority = new AllowancePriority(state, orders, allowanceGate);
+        reductions = new PendingReductions(state);
         pacer = new AccountPacer(state);
         evidence = new PriceEvidence(state, log);
     }
@@ -149,11 +167,27 @@ final class OrderExecutor {
                     order.isDay() ? WaitingOrders.NEVER : clock.getShardTimeNanos() + order.getQuotaWaitNanos();
             int row = orders.addOrder(order, clock.getLastTimestamp(), expiryNanos);
             orders.saveWaitTerms(row, order);
-            blockMatcher.recordArrival(row);
+            beginWait(row);
             extendDeadline(row, order.getQuotaWaitNanos());
             scheduleNextAttempt(row, order, outcome);
         }
         state.controls().getQuoteProtections().triggerExhaustedAccounts();
+    }
+
+    private void beginWait(int row) {
+        blockMatcher.recordArrival(row);
+        if (policies.hasContentionRules()) {
+            orders.setPhase(row, hasMatched ? Phase.FIRST_WAIT : Phase.UNMATCHED);
+        }
+    }
+
+    /** Returns whether the order has had no match yet. It then matches as a new one, but with its own priority. */
+    private boolean isNew(int row) {
+        return row == NO_ROW || orders.getPhase(row) == Phase.UNMATCHED;
+    }
+
+    private boolean hasRested(int row) {
+        return row != NO_ROW && orders.hasRested(row, clock.getShardTimeNanos());
     }
 
     /**
@@ -178,6 +212,7 @@ final class OrderExecutor {
             // It needs no timer: the end of a halt has its book reviewed, and a sweep removes a withdrawn order.
             orders.setSuspended(row, false);
             orders.setProtectionEndNanos(row, 0);
+            orders.setFirstClaimIndex(row, 0);
             orders.setAllowanceWaitNanos(row, WaitingOrders.NEVER);
             orders.setLacksAllowance(row, false);
             orders.leaveAllowanceQueue(row);
@@ -206,6 +241,12 @@ final class OrderExecutor {
                 state.books().markReplenished(order.getBook());
             }
         } else {
+            if (order.getRemaining() < orders.getRemaining(row)) {
+                orders.wakeFollowers(order.getBook());
+            }
+            if (hasMatched && isNew(row)) {
+                beginWait(row);
+            }
             orders.saveProgress(row, order);
             scheduleNextAttempt(row, order, outcome);
         }
@@ -219,6 +260,7 @@ final class OrderExecutor {
     private Outcome runAttempt(Order order, int row, long quantityAhead, Discount discount) {
         boolean chargedInAdvance = row != NO_ROW && orders.isSuspended(row);
         search.beginSearch(chargedInAdvance || !(budget.isExhausted() || pacer.isThrottled(order.getAccountId())));
+        hasMatched = false;
         long spentBefore = budget.getSpentRowCount();
         AllowanceGate.Decision decision = allowanceGate.checkOrder(order, row, search);
         if (state.controls().getRulesVersion() < DailyLimit.NEUTRAL_RULES_VERSION) {
@@ -243,11 +285,42 @@ final class OrderExecutor {
     }
 
     private Outcome matchAndPlan(Order order, int row, long quantityAhead, Discount discount) {
+        hasMatched = true;
         boolean mayWait = row == NO_ROW || clock.getShardTimeNanos() < getWaitEndNanos(row);
-        if (!mayWait || !blockMatcher.appliesTo(order, row)) {
+        long frozenRank = reductions.findBestRank(order);
+        return frozenRank == Postings.NO_RANK
+                ? matchWithinLimit(order, row, mayWait, quantityAhead, discount)
+                : matchDuringReduction(order, row, mayWait, quantityAhead, discount, frozenRank);
+    }
+
+    /** An order that may wait takes only what precedes the frozen posting at {@code frozenRank}, and then awaits it. */
+    private Outcome matchDuringReduction(
+            Order order, int row, boolean mayWait, long quantityAhead, Discount discount, long frozenRank) {
+        boolean awaitsReduction = mayWait && order.getQuotaWaitNanos() >= state.getMaxRoundTripNanos();
+        long limitRank = order.getLimitRank();
+        if (awaitsReduction && order.hasPriceProtection()) {
+            long protectedRank = order.computeProtectedRank(frozenRank);
+            order.setLimitRank(
+                    isNew(row) && immediateMatcher.fillsAtOnce(order, protectedRank) ? protectedRank : frozenRank);
+        }
+        Outcome outcome = matchWithinLimit(order, row, mayWait, quantityAhead, discount);
+        order.setLimitRank(limitRank);
+        if (outcome != Outcome.SOLD_OUT && outcome != Outcome.UNOBTAINABLE) {
+            return outcome;
+        }
+        awaitsBetterPrice |= awaitsReduction;
+        if (awaitsReduction && blockMatcher.allowsClaim(order, row)) {
+            // The claim gives the order its priority at the site where the reduction ends first.
+            return hasCurrentTimer(row) ? Outcome.KEEP_WAITING : Outcome.CLAIM_PLANNED;
+        }
+        return awaitsReduction && !hasRested(row) ? Outcome.DEFERRED : Outcome.UNOBTAINABLE;
+    }
+
+    private Outcome matchWithinLimit(Order order, int row, boolean mayWait, long quantityAhead, Discount discount) {
+        if (!mayWait || !blockMatcher.appliesTo(order, isNew(row) ? NO_ROW : row)) {
             return matchSharesAndPlan(order, row, mayWait, quantityAhead, discount);
         }
-        MatchResult immediateResult = row == NO_ROW ? immediateMatcher.tryMatchOrder(order) : null;
+        MatchResult immediateResult = isNew(row) ? immediateMatcher.tryMatchOrder(order) : null;
         if (immediateResult != null) {
             awaitsBetterPrice = false;
             return classifyMatch(order, immediateResult);
@@ -263,7 +336,10 @@ final class OrderExecutor {
             return Outcome.SUSPENDED;
         }
         awaitsBetterPrice = result != BlockMatcher.Result.COMPLETE && sumTradable(order, order.getLimitRank()) > 0;
-        if (row != NO_ROW && hasCurrentTimer(row)) {
+        if (result == BlockMatcher.Result.AWAIT_PEERS) {
+            return Outcome.DEFERRED;
+        }
+        if (hasCurrentTimer(row)) {
             return Outcome.KEEP_WAITING;
         }
         if (result == BlockMatcher.Result.COMPLETE) {
@@ -272,18 +348,37 @@ final class OrderExecutor {
         if (result == BlockMatcher.Result.CLAIM) {
             return Outcome.CLAIM_PLANNED;
         }
+        if (policies.hasContentionRules() && !policies.expectsContention(order.getBook(), order.getRemaining())) {
+            return classifyYield(order, row, result);
+        }
         // An order that would otherwise expire takes the local shares, whichever order they were meant for.
         if (!order.isDay() && matcher.isFillable(order, Matcher.MAX_FILLS_TO_MINIMUM)) {
             return matchSharesAndPlan(order, row, mayWait, quantityAhead, discount);
         }
         // A peer's order may have ended since its claim, and this site can know that only after a delay.
-        return row == NO_ROW && claims.hasRemoteClaims(order.getBook()) ? Outcome.CLAIM_PLANNED : Outcome.UNOBTAINABLE;
+        return isNew(row) && claims.hasRemoteClaims(order.getBook()) ? Outcome.CLAIM_PLANNED : Outcome.UNOBTAINABLE;
+    }
+
+    /** An order for which earlier ones leave nothing claims behind them for as long as they may fail or have ended. */
+    private Outcome classifyYield(Order order, int row, BlockMatcher.Result result) {
+        Outcome shortage = classifyShortage(order);
+        awaitsBetterPrice &= shortage == Outcome.UNOBTAINABLE;
+        boolean mayInherit = isNew(row) || (result == BlockMatcher.Result.YIELD_TO_UNSUPPLIED && !hasRested(row));
+        return shortage == Outcome.UNOBTAINABLE && mayInherit ? Outcome.CLAIM_PLANNED : shortage;
     }
 
     private Outcome matchSharesAndPlan(Order order, int row, boolean mayWait, long quantityAhead, Discount discount) {
+        maxRankAfterClaims = isNew(row) ? order.getLimitRank() : blockMatcher.withholdClaimedShares(order, row);
+        Outcome outcome = matchUnclaimedSharesAndPlan(order, row, mayWait, quantityAhead, discount);
+        matcher.setShareLimits(null);
+        return outcome;
+    }
+
+    private Outcome matchUnclaimedSharesAndPlan(
+            Order order, int row, boolean mayWait, long quantityAhead, Discount discount) {
         MatchResult result = matchOrder(order, /* isProtected= */ mayWait);
         if (order.getRemaining() > 0 && result == MatchResult.COMPLETE) {
-            if (row != NO_ROW && hasCurrentTimer(row)) {
+            if (hasCurrentTimer(row)) {
                 return Outcome.KEEP_WAITING;
             }
             boolean planned = planRequest(order, row, quantityAhead, discount);
@@ -343,7 +438,10 @@ final class OrderExecutor {
 
     /** A resting order's timer can be seconds away, so it does not stand for a request for the better price. */
     private boolean hasCurrentTimer(int row) {
-        return orders.hasTimer(row) && !(awaitsBetterPrice && getWaitEndNanos(row) == WaitingOrders.NEVER);
+        return !isNew(row)
+                && orders.hasTimer(row)
+                && (orders.getMinRetryNanos(row) == 0 || clock.getShardTimeNanos() < orders.getMinRetryNanos(row))
+                && !(awaitsBetterPrice && getWaitEndNanos(row) == WaitingOrders.NEVER);
     }
 
     private Outcome classifyShortage(Order order) {
@@ -406,12 +504,14 @@ final class OrderExecutor {
             return MatchResult.SUSPENDED;
         }
         maxRank = reference == NO_ROW ? order.getLimitRank() : order.computeProtectedRank(postings.getRank(reference));
+        boolean followsClaims = isProtected && maxRankAfterClaims < maxRank;
+        maxRank = followsClaims ? maxRankAfterClaims : maxRank;
         // A partial fill could leave the order below the reference posting's minimum.
         boolean allOrNone = reference != NO_ROW && postings.getMinQuantity(reference) > 0;
         MatchResult result =
                 matcher.matchOrder(order, maxRank, allOrNone ? order.getRemaining() : order.getRequiredQuantity());
         mover.flush();
-        awaitsBetterPrice = reference != NO_ROW
+        awaitsBetterPrice = (reference != NO_ROW || followsClaims)
                 && order.getRemaining() > 0
                 && sumTradable(order, order.getLimitRank()) > (allOrNone ? 0 : sumTradable(order, maxRank));
         return allOrNone && result == MatchResult.OVER_LIMIT ? MatchResult.COMPLETE : result;
@@ -448,7 +548,7 @@ final class OrderExecutor {
             case NO_ALLOWANCE -> Reason.DAILY_VALUE_LIMIT;
             case SUSPENDED ->
                 pacer.getDelayNanos(order.getAccountId()) > MAX_SUSPENSION_NANOS ? Reason.OVERLOADED : Reason.NONE;
-            case REQUEST_PLANNED, CLAIM_PLANNED -> mayWait ? Reason.NONE : Reason.NO_LOCAL_QUOTA;
+            case REQUEST_PLANNED, CLAIM_PLANNED, DEFERRED -> mayWait ? Reason.NONE : Reason.NO_LOCAL_QUOTA;
             case UNOBTAINABLE -> Reason.NO_LOCAL_QUOTA;
             case TIMED_OUT -> Reason.OVERLOADED;
             case SOLD_OUT -> Reason.SOLD_OUT;
@@ -477,16 +577,50 @@ final class OrderExecutor {
             orders.setProtectionEndNanos(row, clock.getShardTimeNanos() + order.getQuotaWaitNanos());
         }
         if (outcome == Outcome.REQUEST_PLANNED) {
-            setTimer(row, requester.sendRequest(row, order));
+            setRetryTimer(row, requester.sendRequest(row, order));
             if (search.needsLongSearch()) {
                 suspendOrder(row);
             }
         } else if (outcome == Outcome.CLAIM_PLANNED) {
-            setTimer(row, claims.logClaim(row, order));
+            setRetryTimer(row, claims.logClaim(row, order));
             claims.serveClaims(order.getBook());
+        } else if (outcome == Outcome.DEFERRED) {
+            setTimer(row, clock.computeNextTick(DEFERRAL_INTERVAL_NANOS));
+        } else if (outcome == Outcome.KEEP_WAITING) {
+            if (orders.getMinRetryNanos(row) != 0) {
+                // The outstanding request may have preceded the change of the book.
+                setTimer(row, orders.getMinRetryNanos(row));
+            }
+        } else if (policies.hasContentionRules()) {
+            restOrder(row, /* polls= */ outcome == Outcome.UNOBTAINABLE);
         } else if (outcome == Outcome.UNOBTAINABLE) {
-            // Whatever keeps a resting order from quota that exists can end without any change to its book.
             setTimer(row, clock.computeNextTick(POLL_INTERVAL_NANOS));
+        }
+    }
+
+    /**
+     * Ends the competition of a resting order until its book changes. It {@code polls} if quota exists, because
+     * whatever keeps it from that can end without such a change.
+     */
+    private void restOrder(int row, boolean polls) {
+        orders.setPhase(row, Phase.RESTED);
+        orders.setFirstClaimIndex(row, 0);
+        boolean isPolling = orders.getMinRetryNanos(row) != 0 && !orders.isGathering(row);
+        if (!polls) {
+            orders.resetRequestCount(row);
+            orders.setTimer(row, WaitingOrders.NEVER);
+        } else if (!isPolling || orders.getTimerNanos(row) > getWaitEndNanos(row)) {
+            setPacedTimer(row, clock.computeNextTick(POLL_INTERVAL_NANOS));
+            orders.setMinRetryNanos(row, Math.max(1, clock.getShardTimeNanos()));
+        }
+    }
+
+    /** A resting order repeats an unanswered request ever more rarely, but only while its book does not change. */
+    private void setRetryTimer(int row, long timeNanos) {
+        long delayNanos = setTimer(row, timeNanos);
+        long minRetryNanos = requester.computePromptRetryNanos() + delayNanos;
+        if (policies.hasContentionRules() && orders.isResting(row) && orders.getTimerNanos(row) > minRetryNanos) {
+            orders.setMinRetryNanos(row, minRetryNanos);
         }
     }
 
@@ -509,17 +643,24 @@ final class OrderExecutor {
         return state.controls().getRulesVersion() >= ShardClock.DEADLINE_RULES_VERSION;
     }
 
+    /** Sets the timer of an order that competes for quota, and returns the delay that pacing has added. */
+    private long setTimer(int row, long timeNanos) {
+        long delayNanos = setPacedTimer(row, timeNanos);
+        if (state.controls().getRulesVersion() >= QuotaGranter.PRICED_WITHHOLDING_RULES_VERSION) {
+            orders.markAwaitingQuota(row);
+        }
+        return delayNanos;
+    }
+
     /** One posting can start the timers of any number of resting orders, so these are paced too. */
-    private void setTimer(int row, long timeNanos) {
+    private long setPacedTimer(int row, long timeNanos) {
         long delayNanos = 0;
         if (orders.isResting(row)) {
             delayNanos = pacer.getDelayNanos(orders.getAccountId(row));
             pacer.chargeRows(orders.getAccountId(row), WorkBudget.ROWS_PER_STEP);
         }
         orders.setTimer(row, Math.min(timeNanos, getWaitEndNanos(row)) + delayNanos);
-        if (state.controls().getRulesVersion() >= QuotaGranter.PRICED_WITHHOLDING_RULES_VERSION) {
-            orders.markAwaitingQuota(row);
-        }
+        return delayNanos;
     }
 
     /** Returns the end of the order's quota wait. A resting order has one only while it awaits a better price. */

@@ -80,18 +80,20 @@ public final class OrderProcessor {
         quotaGranter = new QuotaGranter(state, orders, policies, quotaRequester, mover, search);
         reserveAllocator = new ReserveAllocator(state, orders, policies, quotaRequester, mover);
         PriceProtection protection = new PriceProtection(state, policies, mover, search, matcher);
-        claims = new BlockClaims(state, log, orders, matcher, mover, quotaRequester, search);
+        claims = new BlockClaims(state, log, orders, policies, matcher, mover, quotaRequester, search);
         BlockMatcher blockMatcher = new BlockMatcher(state, orders, policies, matcher, mover, search, claims);
         executor = new OrderExecutor(
                 state,
                 log,
                 orders,
+                policies,
                 matcher,
                 quotaRequester,
                 mover,
                 search,
                 protection,
-                new ImmediateMatcher(postings, orders, policies, matcher, quotaRequester, mover, search, protection),
+                new ImmediateMatcher(
+                        postings, orders, policies, matcher, quotaRequester, mover, search, protection, blockMatcher),
                 blockMatcher,
                 claims,
                 allowanceGate);
@@ -161,9 +163,7 @@ public final class OrderProcessor {
 
     /** Returns the shard time from which {@link #runStep} has work. */
     public long getNextDeadlineNanos() {
-        return state.books().hasReplenishedBook()
-                ? 0
-                : Math.min(orders.getNextTimerNanos(), quotaGranter.getNextGrantNanos());
+        return state.books().hasReplenishedBook() ? 0 : Math.min(orders.getNextTimerNanos(), getNextGrantNanos());
     }
 
     /** Returns the shard time from which a step that only follows the commands of an entry is due. */
@@ -174,7 +174,7 @@ public final class OrderProcessor {
     public long getDueNanos(StepKind kind) {
         return switch (kind) {
             case REVIEW -> state.books().hasReplenishedBook() ? 0 : Long.MAX_VALUE;
-            case GRANT -> quotaGranter.getNextGrantNanos();
+            case GRANT -> getNextGrantNanos();
             case TIMER -> orders.getNextTimerNanos();
             case PARKING -> reserveAllocator.getNextReviewNanos();
             case UNFINISHED_REVIEW -> reviewer.hasUnfinishedReview() ? 0 : Long.MAX_VALUE;
@@ -194,7 +194,7 @@ public final class OrderProcessor {
     public int runStep(StepKind kind) {
         switch (kind) {
             case REVIEW -> reviewBook(state.books().takeReplenishedBook());
-            case GRANT -> quotaGranter.executeNextGrant();
+            case GRANT -> executeNextGrant();
             case TIMER -> fireTimer(orders.findNextTimer());
             case PARKING -> reserveAllocator.reviewNextBook();
             case UNFINISHED_REVIEW -> reviewer.continueNextReview();
@@ -202,6 +202,18 @@ public final class OrderProcessor {
         return kind == StepKind.PARKING && state.controls().getRulesVersion() >= WEIGHTED_STEPS_RULES_VERSION
                 ? STEPS_PER_PARKING_REVIEW
                 : 1;
+    }
+
+    private long getNextGrantNanos() {
+        return Math.min(claims.getNextSupplyNanos(), quotaGranter.getNextGrantNanos());
+    }
+
+    private void executeNextGrant() {
+        if (claims.getNextSupplyNanos() <= quotaGranter.getNextGrantNanos()) {
+            claims.runDeferredSupply();
+        } else {
+            quotaGranter.executeNextGrant();
+        }
     }
 
     private void fireTimer(int row) {
@@ -255,7 +267,9 @@ public final class OrderProcessor {
     }
 
     private void reviewBook(int book) {
-        if (claims.hasRemoteClaims(book)) {
+        // A resting order keeps quota from younger claims only once its review has made it compete.
+        boolean servesClaimsLast = policies.hasContentionRules() && orders.hasRestingOrders(book);
+        if (!servesClaimsLast) {
             claims.runServingStep(book);
         }
         if (orders.findBest(book) != NO_ROW
@@ -265,6 +279,9 @@ public final class OrderProcessor {
             } else {
                 version3Rules.reviewOrders(book);
             }
+        }
+        if (servesClaimsLast) {
+            claims.runServingStep(book);
         }
         quotaGranter.forwardToClaim(book);
         reserveAllocator.scheduleReview(book);

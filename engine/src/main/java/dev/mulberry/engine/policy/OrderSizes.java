@@ -75,6 +75,10 @@ public final class OrderSizes {
                 && forecast.getMeanOrderQuantity(book) * LARGE_ORDERS_PER_POSTING > getMeanPostingQuantity(book);
     }
 
+    public boolean isLarge(int book, long quantity) {
+        return quantity * LARGE_ORDERS_PER_POSTING > getMeanPostingQuantity(book);
+    }
+
     /**
      * Returns whether an order is a block. One outlier can make a book's mean order large, so that mean counts only if
      * the size class agrees. In the other classes, a block must exceed half of the mean posting, and its book must be

@@ -10,6 +10,9 @@ import dev.mulberry.engine.site.Sites;
 
 /** Holds every policy, so that an operator can switch between them, and turns split weights into valid shares. */
 public final class Policies {
+    /** From this version, waiting orders keep their priority and their prices in a contended book. */
+    public static final int CONTENTION_RULES_VERSION = 7;
+
     private static final int CLAIM_RULES_VERSION = 6;
 
     private final DemandForecast forecast;
@@ -57,11 +60,23 @@ public final class Policies {
      * reaches them.
      */
     public boolean expectsContention(int book, long quantity) {
+        return forecast.isHot(book) && estimatePeerDemand(book) >= quantity;
+    }
+
+    /** Likewise for any busy book. */
+    public boolean expectsRivalOrders(int book, long quantity) {
+        return estimatePeerDemand(book) >= quantity;
+    }
+
+    public boolean hasContentionRules() {
+        return state.controls().getRulesVersion() >= CONTENTION_RULES_VERSION;
+    }
+
+    /** Returns 0 for a book that is not busy. */
+    private long estimatePeerDemand(int book) {
         int localSite = state.getLocalSite();
-        return forecast.isHot(book)
-                && forecastPolicy.estimateSales(book, Sites.getFirstPeer(localSite), Discount.DEMAND)
-                                + forecastPolicy.estimateSales(book, Sites.getSecondPeer(localSite), Discount.DEMAND)
-                        >= quantity;
+        return forecastPolicy.estimateSales(book, Sites.getFirstPeer(localSite), Discount.DEMAND)
+                + forecastPolicy.estimateSales(book, Sites.getSecondPeer(localSite), Discount.DEMAND);
     }
 
     /** Returns whether an order of {@code quantity} waits for whole fills even if several local ones would cover it. */

@@ -77,7 +77,7 @@ public final class QuotaMover {
     }
 
     /** Moves quota to a site's share and returns the quantity. Reserve goes first, so that this site can still fill. */
-    long moveQuota(int posting, int recipient, long quantity) {
+    public long moveQuota(int posting, int recipient, long quantity) {
         long released = releaseReserve(posting, recipient, quantity);
         return released + transferShare(posting, recipient, quantity - released);
     }
@@ -106,6 +106,8 @@ public final class QuotaMover {
             long quantity,
             SearchLimit search) {
         SumTrees trees = postings.getTrees();
+        // The postings whose quota an earlier step has moved are fills of the order, which the search limit bounds.
+        boolean passesMovedPostings = state.controls().getRulesVersion() >= Policies.CONTENTION_RULES_VERSION;
         long missing = quantity;
         int skippedCount = 0;
         int visitedCount = 0;
@@ -121,7 +123,9 @@ public final class QuotaMover {
                 && search.tryVisitRow(visitedCount++)) {
             long moved = 0;
             boolean isBlocked = state.isBlocked(clientFirmId, posting);
-            if (!isBlocked && escrow.isValidFillSize(posting, Math.min(orderQuantity, escrow.getRemaining(posting)))) {
+            boolean isFillable = !isBlocked
+                    && escrow.isValidFillSize(posting, Math.min(orderQuantity, escrow.getRemaining(posting)));
+            if (isFillable) {
                 long proposed = postings.getMinQuantity(posting) > escrow.getMinFillQuantity(posting)
                         ? Long.MAX_VALUE
                         : state.controls().getInstruments().roundUpToLot(postings.getInstrumentId(posting), missing);
@@ -133,7 +137,7 @@ public final class QuotaMover {
                                 : proposed);
             }
             missing -= moved;
-            skippedCount += (moved == 0 && !isBlocked) ? 1 : 0;
+            skippedCount += (moved == 0 && !isBlocked && !(isFillable && passesMovedPostings)) ? 1 : 0;
             posting = trees.findNextEligible(posting, localSite, orderQuantity);
         }
         flush();

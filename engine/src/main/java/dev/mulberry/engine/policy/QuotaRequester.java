@@ -164,6 +164,11 @@ public final class QuotaRequester {
                 + (isCapped ? Math.min(intervalNanos, MAX_RETRY_NANOS) : intervalNanos);
     }
 
+    /** Returns the shard time by which a request that is sent now should have been answered. */
+    public long computePromptRetryNanos() {
+        return state.clock().getShardTimeNanos() + state.getMaxRoundTripNanos() + RETRY_MARGIN_NANOS;
+    }
+
     /** Fetches quota for the successors of an order that was refused, at most once per book and round trip. */
     public void prefetchQuota(Order order) {
         long nowNanos = state.clock().getShardTimeNanos();

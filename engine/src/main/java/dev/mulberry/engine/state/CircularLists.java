@@ -31,6 +31,11 @@ public final class CircularLists {
         return lists.getInt(list, HEAD);
     }
 
+    /** Returns the row after {@code row}, which is the head after the last one. */
+    public int getNext(int row) {
+        return rows.getInt(row, nextColumn);
+    }
+
     public void visitRows(int list, IntConsumer consumer) {
         int row = getHead(list);
         for (int remainingCount = getSize(list); remainingCount > 0; remainingCount--) {

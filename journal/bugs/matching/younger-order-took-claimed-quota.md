@@ -1,0 +1,16 @@
+# A younger order took an older one's quota
+
+Independent testers (models) found the first three cases on real processes, with no fault. The fourth came from reading.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A FOK order with limit 101 took what an older one with limit 100 had claimed at its site. One book fills both | A site ordered its own claims by limit, and the peers' by age | All go by age. Only orders that have rested go by limit |
+| A resting order with a quota wait of 0 took up to 68% of a posting from a better one | An order that cannot claim matched the shares regardless of claims | It takes only what earlier claims leave |
+| Of two resting blocks, the younger won if it was at the posting's home and the older was far away | Its claim travelled with the posting, and was served before the other existed | A resting order that had to claim fills only after each reachable peer has acknowledged its claim |
+| An IOC order took the local share that an older FOK order at its site was waiting with | An order for which nothing was left took the shares rather than expire | It claims behind the earlier orders while they may fail, and then ends |
+
+**What failed.** An order without a claim at first stopped at the first claimed price. At the end of its wait it then expired beside ample shares at the next price, so it now passes over the claimed part.
+
+**Cost.** A resting order can wait for a peer's acknowledgement, which comes within a shipping tick of the longest round trip. The rest is in [the decision](../../decisions/contended-claims.md).
+
+**Tests.** Five in `ContendedClaimTest`, from `youngerOrderWithAWiderLimitLeavesTheClaimedPosting` on, and `CentralBookPropertyTest`.

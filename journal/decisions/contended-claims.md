@@ -1,0 +1,87 @@
+# Claims in a contended book
+
+## Problem
+
+[Claims](whole-fills.md) were compared with a central book one order at a time. Beside other orders they failed in many ways, all without a fault: see
+[the bugs](#the-bugs). Release 0.6.0 filled 23 of 24 blocks amid small orders at the best price, and 0.7.0 filled 8.
+
+The property came first. `ContendedBookRun` draws one to four rival blocks, small orders at any sites, a minimum fill quantity, resting blocks, a reduction and unequal links. It requires that:
+
+- each order gets, up to every price, what one book gives it from its own fills and all that remains at the end;
+- a fill after a wait takes nothing that older waiting orders need, as far as its site knows; and
+- no link has more than two transfers in one slot of the rate limit. The second is a deferred one beside a push.
+
+Under rules version 6, 17 of the first 90 seeds fail, and seed 97 logs transfers of one minimum fill quantity until the test's heap is full. Under version 7, 6,000 seeds pass.
+
+**A wrong property.** At first it added younger orders' fills to what remained, and demanded all of that. A younger order may rightly take a surplus that a later immediate fill then removes from the
+older one. So priority is checked at each fill, against what the site knew.
+
+## Design
+
+Most had one of four causes.
+
+| Cause | Rules version 7 |
+|---|---|
+| Sites moved exactly what was missing, claim by claim, and "the larger holder sends" flips when views differ | `ClaimSupplier` plans each posting once for all claims. A short site gets a margin, the donors end with equal surpluses, which is continuous in their holdings, and a site keeps what its earlier claims need. All parts go in one transfer per slot |
+| Three orders of priority: by age between sites, by limit at one site, and none for an order without a claim | One `ClaimQueue`, by age. Orders that have rested at one site go by limit, and the better one takes the other's timestamp, so that every site can sort by timestamp. An order without a claim leaves the claimed shares |
+| A timer meant both "asks" and "is unable to fill" | Only an order with an outstanding request competes. A change of the book ends a backoff |
+| A frozen posting was in no sum | `FrozenPostings` indexes them. An order matches only up to such a price, and then claims or waits |
+
+An order that its share covers still fills at once and yields to nobody. Its path gained one lookup in a map that is empty unless a reduction is pending.
+
+## Options
+
+All figures are from virtual time, with seed 2 for `RebalancingBenchmark`.
+
+### The margin
+
+| Margin | `lists`: transfers per 1,000 orders | Failures of the first property in 1,000 seeds |
+|---|---|---|
+| None (version 6) | 3,050 | Not run to the end |
+| An eighth of what all claims leave | 3,259 | Not run |
+| A third of it | 2,673 | 29 |
+| **Also at least a sixteenth of what only later claims take** | 2,673 | 4, together with claims during a reduction |
+
+A third is what parking would have moved two seconds later anyway. Without the sixteenth, a younger claim for all the rest removes the older one's margin, and its peers then send
+1,000 at a time behind each small order. Making small orders yield to a claim would need no margin, but would queue orders that their share covers.
+
+### Large orders in a busy book
+
+400 orders of 1 to 5 million at 100 a second, against 28 postings of 5 million. Each cell is transfers, queued orders, and orders that waited over 240 ms.
+
+| Rule | Prices 1 basis point apart | 10 apart |
+|---|---|---|
+| Version 6 | 2,548, 238, 130 | 2,867, 286, 197 |
+| No claims, as in 0.6.0 | 2, 0, 0 | 31, 26, 0 |
+| The rate limit, and an order takes the shares within its bound if the peers are forecast to ask for as much | 9, 4, 0 | 694, 238, 208 |
+| **The rate limit, and orders gather once four large claims are outstanding** | 56, 42, 0 | 56, 27, 0 |
+
+**Claims cannot be made right there.** Each order waits for the earlier ones, while their postings are sold and replaced, so a queue forms that never drains. Such a book gathers as 0.6.0 did.
+The forecast alone is no signal for that: one block inflates a book's mean order, and the next block then passed over a better price. Counting the claims of small orders too made
+one block amid small orders look congested, and failed 14 of 6,000 seeds.
+
+### A resting order at a distant site
+
+| Option | Why not |
+|---|---|
+| Resting orders keep claims at the peers | A book holds a bounded number of claims, and orders that can never fill would occupy them |
+| An order waits for the longest round trip after its rest ends | A busy host can delay the older claim for longer |
+| **It waits until each reachable peer has acknowledged its claim** | Chosen. A peer logs its own claims in the entry that imports the change |
+
+## Cost
+
+The p99 of `blocks` rose by half a round trip or more. Two changes can cause that, and they were not measured separately: a second transfer in one slot is deferred, and an order that yields
+repeats its claim while the earlier ones may still fail.
+
+No event changed. A peer under version 6 sends what is still missing after a version 7 peer's part, so a mixed venue can need one more half round trip. That is by reading.
+
+## The bugs
+
+- [Small orders starved a block](../bugs/matching/small-orders-starved-a-block.md)
+- [Rival claims livelocked under a minimum fill quantity](../bugs/matching/rival-claims-livelocked.md)
+- [A younger order took an older one's quota](../bugs/matching/younger-order-took-claimed-quota.md)
+- [A resting order ignored a new posting](../bugs/matching/resting-order-ignored-new-posting.md)
+- [Unfillable remainders turned off whole fills](../bugs/matching/remainders-disabled-whole-fills.md)
+- [An all-or-none order missed its own site's quota](../bugs/matching/all-or-none-order-missed-local-quota.md)
+- [Claims caused a transfer storm](../bugs/matching/claims-caused-transfer-storm.md)
+- [An order traded through a pending reduction](../bugs/matching/order-traded-through-reduction.md)
