@@ -24,3 +24,6 @@ Unapplied imports, pooled batches and batches that wait for a control change eac
 | **A guarantee for each log, and a pool above it** | Chosen. A queue within its guarantee touches no shared counter, so the order path is unchanged |
 
 Only the last option was built; the others' numbers are arithmetic.
+
+With 256 MiB, three nodes took 4.7 million orders over 64 shards. With 512 MiB, the heal with long texts left about 230 MiB live. With 384 MiB and two cores, three nodes ran `bench` at 40,000 orders/s for 60 s,
+but its final check could not log on beside its 9,400 sessions. The order path's latency was not compared, because the host was saturated.

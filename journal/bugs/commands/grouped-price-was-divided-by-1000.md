@@ -9,6 +9,6 @@ uses it so and nothing contradicts that. If the file shows both conventions, or 
 
 **Options.** Refusing every such number would refuse `99.875`, the commonest bond price. Taking any decimal comma as proof that points group thousands would turn a typed `99.875` beside `99,5` into 99,875.
 
-**Cost.** A semicolon-separated file whose only decimals have a point and three digits is now refused. A file with an ambiguous number is read twice.
+**Cost.** A semicolon-separated file whose only decimals have a point and three digits is now refused. A file with an ambiguous number is read once more ([times](../sites/backup-extended-broken-chain.md)).
 
 **Test.** `CsvFileTest.otherNumbersOfTheFileDecideAnAmbiguousMark`.

@@ -13,3 +13,17 @@ The inode's change time would differ after each snapshot with hard links. Damage
 **Cost.** Two `stat` calls per earlier file, and manifest format 2, which 0.7.0 refuses.
 
 **Test.** `BackupScenarioTest.backupWithADamagedOrMissingFileIsNotContinued`.
+
+**Times.** Three alternating runs of each release's command against one cluster of 0.7.0, with 64 shards, on five CPUs of a host whose load average was 68. The new build had all fixes of 0.7.1 so far,
+and the cause of its constant extra time, which the export shares, was not isolated.
+
+| Seconds | 0.7.0 | 0.7.1 |
+|---|---|---|
+| First `backup`, no events | 2.0 to 2.3 | 2.3 to 2.7 |
+| Idle increment after it | 1.9 to 2.2 | 2.5 to 2.9 |
+| First `backup`, 340,000 events | 2.9 to 3.9 | 3.7 to 4.1 |
+| Idle increment after it | 2.3 to 3.3 | 2.8 to 3.7 |
+| `history export` to CSV, no events | 1.7 to 2.1 | 2.2 to 2.6 |
+| `history export` to CSV, 340,000 events | 3.6 to 5.0 | 4.2 to 5.9 |
+| `instruments load --dry-run`, 2 prices | 1.7 to 1.9 | 1.8 to 1.9 |
+| The same, 60,000 prices with three decimals | 3.2 to 3.3 | 3.1 to 4.0 |

@@ -248,12 +248,7 @@ class BackupScenarioTest extends OperatorScenario {
         startClusterWithRetention();
         postOffer(connectDealer("a"), 90_000);
         SimulatedClient trader = connectTrader("a");
-        int fillCount = 0;
-        while (awaitLeader("b").getDisk().listPaths("archive/").isEmpty()) {
-            fillOrders(trader, 10);
-            fillCount += 100;
-            runForMillis(500);
-        }
+        int fillCount = fillUntilSiteBArchives(trader);
 
         takeBackup(1);
         assertThat(verifyBackup().fillCount()).isEqualTo(fillCount);
@@ -408,12 +403,7 @@ class BackupScenarioTest extends OperatorScenario {
         startClusterWithRetention();
         postOffer(connectDealer("a"), 90_000);
         SimulatedClient trader = connectTrader("a");
-        int fillCount = 0;
-        while (awaitLeader("b").getDisk().listPaths("archive/0-0/").isEmpty()) {
-            fillOrders(trader, 10);
-            fillCount += 100;
-            runForMillis(500);
-        }
+        int fillCount = fillUntilSiteBArchives(trader);
         takeBackup(1);
         for (SimulatedNode node : simulation.getLiveNodes()) {
             node.getDisk().deleteDirectory("archive");
@@ -537,6 +527,16 @@ class BackupScenarioTest extends OperatorScenario {
         takeBackup(0);
         Cluster restored = restoreVenue().getCluster();
         assertThatThrownBy(() -> checker.checkCutoffs(restored)).hasMessageContaining("does not start after");
+    }
+
+    private int fillUntilSiteBArchives(SimulatedClient trader) {
+        int fillCount = 0;
+        while (awaitLeader("b").getDisk().listPaths("archive/0-0/").isEmpty()) {
+            fillOrders(trader, 10);
+            fillCount += 100;
+            runForMillis(500);
+        }
+        return fillCount;
     }
 
     private List<CommittedEvent> fillOneOrderFromTwoPostings() {
