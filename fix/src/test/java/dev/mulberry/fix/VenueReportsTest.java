@@ -71,27 +71,32 @@ class VenueReportsTest extends SharedVenueFixture {
 
     @Test
     void noStatusIsOlderThanAReportBeforeIt() throws Exception {
-        int postingCount = 400;
-        for (int index = 0; index < postingCount; index++) {
-            dealer.sendRequest("D", "11=" + index + "|54=2|40=2|44=101|38=10|" + bond);
-        }
-        for (int index = 0; index < postingCount; index++) {
-            dealer.expectMessage("150=0");
-        }
-
-        dealer.sendMessage("AF", "584=q|585=8");
-        dealer.sendRequest("q", "11=mass|530=7");
-
-        Set<String> cancelledIds = new HashSet<>();
-        String message;
-        do {
-            message = dealer.receiveMessage();
-            if (message.contains("|150=4|")) {
-                cancelledIds.add(getField(message, 37));
-            } else if (message.contains("|150=I|")) {
-                assertThat(cancelledIds).doesNotContain(getField(message, 37));
+        int orderCount = 600;
+        try (FixClient trader = venue.logOn(0, venue.addAccount(AccountRole.TRADER), "")) {
+            for (int index = 0; index < orderCount; index++) {
+                trader.sendRequest("D", "11=" + index + "|54=1|40=2|44=90|38=10|" + bond);
             }
-        } while (!message.contains("|912=Y|"));
+            for (int index = 0; index < orderCount; index++) {
+                trader.expectMessage("150=0");
+            }
+            Set<String> cancelledIds = new HashSet<>();
+
+            for (int round = 0; round < 10; round++) {
+                trader.sendMessage("AF", "584=q|585=8");
+                for (int index = round; index < orderCount; index += 30) {
+                    trader.sendRequest("F", "11=cancel" + index + "|41=" + index + "|54=1|" + bond);
+                }
+                String message;
+                do {
+                    message = trader.receiveMessage();
+                    if (message.contains("|150=4|")) {
+                        cancelledIds.add(getField(message, 37));
+                    } else if (message.contains("|150=I|")) {
+                        assertThat(cancelledIds).doesNotContain(getField(message, 37));
+                    }
+                } while (!message.contains("|912=Y|"));
+            }
+        }
     }
 
     @Test
