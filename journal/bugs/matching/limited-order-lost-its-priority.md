@@ -17,6 +17,9 @@ and run in their order when it ends. After that the order *lacks allowance*, and
 | Set aside the order's quantity, and let others match the rest | They would get the second-best price, although the order may still expire |
 | Let every wait hold its book | A firm at its limit could keep a scarce book queued for over half of the time. So one overdue wait costs a firm its priority in that shard, until allowance arrives in time again |
 
+The first version took only an order that outlived the first phase for overdue. A second independent tester (a model) cancelled and replaced an order every 200 ms, and 10 of 10 FOK orders of another firm
+expired behind it. The phase now counts from the firm's first unserved wait in the shard (`firmAtItsLimitThatReplacesItsOrdersDelaysNoOther`).
+
 **Cost.** A competing order can be queued for a few commits, or for up to 250 ms if the allowance comes from another site. An order in a shard without queues reads one more field.
 
 **What remains.** Postings and cancels are never postponed, so an order that waits matches the book as it is then. The first version of the differential test did not allow for that, and failed in two of six seeds.

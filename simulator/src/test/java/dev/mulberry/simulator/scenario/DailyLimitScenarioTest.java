@@ -3,6 +3,7 @@ package dev.mulberry.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.session.MovePolicy;
@@ -333,6 +334,24 @@ class DailyLimitScenarioTest extends Scenario {
 
         assertThat(local.getFilledQuantity()).isEqualTo(10);
         assertThat(awaitFilledQuantity(remote)).isEqualTo(890);
+    }
+
+    @Test
+    void firmAtItsLimitThatReplacesItsOrdersDelaysNoOther() {
+        assertThat(buy(traderC, 900)).isEqualTo(900);
+        simulation.awaitOutcome(dealer.send(id -> Post.offer(id, getInstrument(), PRICE / 2, 900)));
+        SimulatedClient otherTrader = connectTrader("b");
+        runForMillis(300);
+        for (int count = 0; count < 3; count++) {
+            TrackedRequest<Order> order = restOrder(traderB, PRICE / 2, 900);
+            runForMillis(150);
+            simulation.awaitAnswer(traderB.send(id -> Cancel.of(id, order.getRequest())));
+        }
+        restOrder(traderB, PRICE / 2, 900);
+
+        assertThat(simulation.awaitAnswer(otherTrader.buy(10)).getFilledQuantity())
+                .isEqualTo(10);
+        runForMillis(3_000);
     }
 
     /** The first order exceeds what is left. The second gets its allowance, but no fill. */

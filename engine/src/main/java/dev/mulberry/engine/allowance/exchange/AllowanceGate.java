@@ -51,10 +51,14 @@ public final class AllowanceGate {
 
     private static final int REFUSAL_DAY = LAYOUT.addInt();
 
-    /** The day and the limit under which allowance last failed to arrive in time, or 0 if it has arrived since. */
-    private static final int OVERDUE_DAY = LAYOUT.addInt();
+    /**
+     * The day, the limit and the shard time of the firm's first wait since allowance last arrived in time. The day is 0
+     * if there is none.
+     */
+    private static final int WAIT_DAY = LAYOUT.addInt();
 
-    private static final int OVERDUE_MAX_VALUE = LAYOUT.addLong();
+    private static final int WAIT_MAX_VALUE = LAYOUT.addLong();
+    private static final int WAIT_START_NANOS = LAYOUT.addLong();
 
     private final ShardState state;
     private final Allowances allowances;
@@ -84,19 +88,22 @@ public final class AllowanceGate {
     }
 
     /**
-     * Returns whether the waiting order keeps its priority. A firm whose allowance was overdue does not until some has
-     * arrived in time, so one that has reached its limit delays no other.
+     * Returns whether the waiting order keeps its priority. The time for that counts from the firm's first unserved
+     * wait, however that ended, so a firm that has reached its limit delays others only once.
      */
     public boolean expectsAllowance(Order order, int row) {
         if (!hasNeutralRules()) {
             return false;
         }
         int firmId = order.getFirmId();
-        if (isOverdue(row)) {
-            recordOverdueAllowance(firmId);
+        if (refusals.getInt(firmId, WAIT_DAY) != allowances.getDay(firmId)
+                || refusals.get(firmId, WAIT_MAX_VALUE) != allowances.getMaxValue(firmId)) {
+            refusals.setInt(firmId, WAIT_DAY, allowances.getDay(firmId));
+            refusals.set(firmId, WAIT_MAX_VALUE, allowances.getMaxValue(firmId));
+            refusals.set(firmId, WAIT_START_NANOS, orders.getAllowanceWaitNanos(row));
         }
-        boolean isExpected = refusals.getInt(firmId, OVERDUE_DAY) != allowances.getDay(firmId)
-                || refusals.get(firmId, OVERDUE_MAX_VALUE) != allowances.getMaxValue(firmId);
+        boolean isExpected =
+                !isOverdue(refusals.get(firmId, WAIT_START_NANOS)) && !isOverdue(orders.getAllowanceWaitNanos(row));
         orders.setLacksAllowance(row, !isExpected);
         return isExpected;
     }
@@ -137,8 +144,10 @@ public final class AllowanceGate {
         if (value > allowances.getAvailable(firmId)) {
             return awaitAllowance(order, row, value);
         }
-        if (row != NO_ROW && orders.getAllowanceWaitNanos(row) != WaitingOrders.NEVER && !isOverdue(row)) {
-            refusals.setInt(firmId, OVERDUE_DAY, 0);
+        if (row != NO_ROW
+                && orders.getAllowanceWaitNanos(row) != WaitingOrders.NEVER
+                && !isOverdue(orders.getAllowanceWaitNanos(row))) {
+            refusals.setInt(firmId, WAIT_DAY, 0);
         }
         exchange.refillIfLow(firmId, value);
         return Decision.MATCH;
@@ -180,13 +189,8 @@ public final class AllowanceGate {
                 .computeValue(order.getInstrumentId(), highestPrice, order.getRemaining());
     }
 
-    private boolean isOverdue(int row) {
-        return state.clock().getShardTimeNanos() - orders.getAllowanceWaitNanos(row) >= computeMaxDeliveryNanos();
-    }
-
-    private void recordOverdueAllowance(int firmId) {
-        refusals.setInt(firmId, OVERDUE_DAY, allowances.getDay(firmId));
-        refusals.set(firmId, OVERDUE_MAX_VALUE, allowances.getMaxValue(firmId));
+    private boolean isOverdue(long waitStartNanos) {
+        return state.clock().getShardTimeNanos() - waitStartNanos >= computeMaxDeliveryNanos();
     }
 
     private boolean hasNeutralRules() {
@@ -212,9 +216,6 @@ public final class AllowanceGate {
             return Decision.EXPIRE;
         }
         if (!beginsWait && nowNanos >= computeWaitEndNanos(order, row, startNanos)) {
-            if (hasNeutralRules()) {
-                recordOverdueAllowance(firmId);
-            }
             if (nowNanos - startNanos >= REFUSAL_NANOS) {
                 refusals.set(firmId, REFUSED_VALUE, value);
                 refusals.set(firmId, REFUSAL_END_NANOS, nowNanos + REFUSAL_NANOS);
