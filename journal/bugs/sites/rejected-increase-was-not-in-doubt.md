@@ -13,6 +13,9 @@ The engine's random test excused whatever a lost site had issued.
 - The successor issues an unsettled increase straight into doubt, with the new event `ISSUED_IN_DOUBT`, and answers `AMENDED`. The checks decide only whether the new price applies.
 - An increase over a pending reduction waits for that reduction, which a cancel no longer ends. The lost home may have completed it, and issued the frozen shares again.
 
+A second tester lost the last site with release 0.7.0 during an upgrade. Its retirement let version 7 begin, but only after the shards had closed its log. Under earlier rules, a shard now follows a retire order only
+1.5 s after its node has the newest rules, or after 3 s. If a survivor then still has an earlier release, or a silent node, the earlier rules apply.
+
 | Rejected | Why |
 |---|---|
 | Reject the amend, and report more in doubt | Fills and doubt would exceed the last final quantity |

@@ -337,6 +337,8 @@
     <field name="active" id="5" type="flag"/>
     <field name="shardId" id="6" type="uint8" description="The shard that applies it"/>
     <field name="shardCount" id="7" type="uint8"/>
+    <?may-end-here?>
+    <field name="activationCount" id="8" type="int32" sinceVersion="7"/>
   </sbe:message>
 
   <!-- Sets the time zone in which the days of the daily value limits begin. -->
@@ -373,5 +375,6 @@
     <field name="recipientSettledTotal" id="17" type="int64" description="Tells a replacement what its predecessor had settled"/>
     <?may-end-here?>
     <field name="isCounting" id="30" type="flag" sinceVersion="7" description="The sender does not know yet what all shards have used"/>
+    <field name="activationCount" id="31" type="int32" sinceVersion="7"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -64,6 +64,7 @@ public final class RiskCommandWriter {
                 .active((short) (limit.active() ? 1 : 0))
                 .shardId((short) shardId)
                 .shardCount((short) shardCount)
+                .activationCount(limit.activationCount())
                 .limit();
     }
 }

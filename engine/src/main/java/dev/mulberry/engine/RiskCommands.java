@@ -46,7 +46,7 @@ final class RiskCommands {
                 DailyLimitCommandDecoder limit =
                         new DailyLimitCommandDecoder().wrapAndApplyHeader(buffer, offset, header);
                 if (isCurrent(limit.controlVersion())) {
-                    exchange.applyLimit(limit);
+                    exchange.applyLimit(limit, header.blockLength());
                 }
             }
             case TimeZoneCommandDecoder.TEMPLATE_ID -> {

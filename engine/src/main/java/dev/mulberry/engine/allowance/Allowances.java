@@ -83,6 +83,9 @@ public final class Allowances {
 
     private static final int PREVIOUS_FILL_TIMESTAMP = LAYOUT.addLong();
 
+    /** 0 for a limit that was last set under earlier rules. */
+    private static final int ACTIVATION_COUNT = LAYOUT.addInt();
+
     private final Table table;
     private final Controls controls;
     private final Membership membership;
@@ -132,7 +135,22 @@ public final class Allowances {
     }
 
     public DailyLimit getLimit(int firmId) {
-        return new DailyLimit(getMaxValue(firmId), getReductionTotal(firmId), table.getInt(firmId, ACTIVE) != 0);
+        return new DailyLimit(
+                getMaxValue(firmId),
+                getReductionTotal(firmId),
+                table.getInt(firmId, ACTIVE) != 0,
+                table.getInt(firmId, ACTIVATION_COUNT));
+    }
+
+    public int getActivationCount(int firmId) {
+        return Math.max(1, table.getInt(firmId, ACTIVATION_COUNT));
+    }
+
+    /** Returns whether any shard may have filled the firm's orders without a limit before {@code limit}. */
+    public boolean needsCount(int firmId, DailyLimit limit) {
+        return countsAllFirms()
+                && limit.active()
+                && (!isLimited(firmId) || limit.activationCount() > getActivationCount(firmId));
     }
 
     /** Returns the value of the firm's fills in this shard, if {@code day} is its current day or an earlier one. */
@@ -183,9 +201,10 @@ public final class Allowances {
         shardId = newShardId;
         shardCount = newShardCount;
         long previousShare = computeShare(firmId);
-        if (limit.active() && !isLimited(firmId) && countsAllFirms()) {
+        if (needsCount(firmId, limit)) {
             startCount(firmId);
         }
+        table.setInt(firmId, ACTIVATION_COUNT, limit.activationCount());
         activeCount += (limit.active() ? 1 : 0) - table.getInt(firmId, ACTIVE);
         table.setInt(firmId, ACTIVE, limit.active() ? 1 : 0);
         table.set(firmId, MAX_VALUE, limit.maxValue());

@@ -6,8 +6,9 @@ package dev.mulberry.engine.allowance;
  * @param maxValue the limit, or the last one if it is not {@code active}
  * @param reductionTotal the sum of all reductions of the limit. It tells how far a site that missed some of them may be
  *     over its share
+ * @param activationCount how often the firm has been given a limit while it had none. A shard can miss a removal
  */
-public record DailyLimit(long maxValue, long reductionTotal, boolean active) {
+public record DailyLimit(long maxValue, long reductionTotal, boolean active, int activationCount) {
     public static final int FIRST_RULES_VERSION = 6;
 
     /**
@@ -16,7 +17,7 @@ public record DailyLimit(long maxValue, long reductionTotal, boolean active) {
      */
     public static final int NEUTRAL_RULES_VERSION = 7;
 
-    public static final DailyLimit NONE = new DailyLimit(0, 0, false);
+    public static final DailyLimit NONE = new DailyLimit(0, 0, false, 0);
 
     /** Leaves room to add the reductions to any balance. */
     public static final long MAX_REDUCTION_TOTAL = Long.MAX_VALUE / 4;
@@ -24,8 +25,16 @@ public record DailyLimit(long maxValue, long reductionTotal, boolean active) {
     /** Returns the limit after the operator has set it to {@code newMaxValue}, or removed it with 0. */
     public DailyLimit withMaxValue(long newMaxValue) {
         return newMaxValue == 0
-                ? new DailyLimit(maxValue, reductionTotal, false)
-                : new DailyLimit(newMaxValue, reductionTotal + Math.max(0, maxValue - newMaxValue), true);
+                ? new DailyLimit(maxValue, reductionTotal, false, activationCount)
+                : new DailyLimit(
+                        newMaxValue,
+                        reductionTotal + Math.max(0, maxValue - newMaxValue),
+                        true,
+                        activationCount + (active ? 0 : 1));
+    }
+
+    public DailyLimit withActivationCount(int count) {
+        return new DailyLimit(maxValue, reductionTotal, active, count);
     }
 
     /** Returns 0 for no limit. */

@@ -46,8 +46,10 @@ final class RiskControlProposer {
         proposePriceBands(data);
         proposeUtcOffset(data);
         Allowances allowances = shard.getEngine().getControls().getAllowances();
+        boolean hasCounts =
+                shard.getNodeContext().getSiteState().getSiteRulesVersion() >= Allowances.COUNTING_RULES_VERSION;
         data.getDailyLimits().forEach((firmId, limit) -> {
-            if (!limit.equals(allowances.getLimit(firmId))) {
+            if (!(hasCounts ? limit : limit.withActivationCount(0)).equals(allowances.getLimit(firmId))) {
                 proposeCommand(
                         commands.writeDailyLimit(data.getVersion(), firmId, limit, shard.getShardId(), shardCount));
             }

@@ -1,12 +1,17 @@
 package dev.mulberry.node.shipping;
 
 import dev.mulberry.engine.CommandWriter;
+import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.node.reference.ProvisionalRetirements;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.reference.SiteState;
+import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.NodeContext;
+import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shard.Shard;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,11 +23,21 @@ import org.slf4j.LoggerFactory;
  * connections.
  */
 final class SiteMembership {
+    /** Every node adopts another's rules version within one survey. */
+    private static final long RULES_ADOPTION_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+    /** After that, a survivor still has an earlier release or a silent node. */
+    private static final long MAX_RULES_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private static final Logger LOG = LoggerFactory.getLogger(SiteMembership.class);
 
     private final Shard shard;
     private final int localSite;
     private final CommandWriter commands = new CommandWriter();
+    private final long[] maxDeadlinesBySite = LongStream.generate(() -> Loop.NO_DEADLINE)
+            .limit(NodeId.MAX_SITE_COUNT)
+            .toArray();
+    private long rulesDeadlineNanos = Long.MIN_VALUE;
 
     SiteMembership(Shard shard) {
         this.shard = shard;
@@ -120,14 +135,28 @@ final class SiteMembership {
         int incarnation = getAdmittedIncarnation(engine, site);
         boolean isReplaced = order.incarnation() > incarnation;
         if (!engine.getShipping().isRetired(site, incarnation)) {
-            if (hasPeerAnswered
-                    && (isReplaced || (order.incarnation() == incarnation && order.retired()))
-                    && !ProvisionalRetirements.isProvisional(data, localSite, site)) {
+            boolean isOrdered = (isReplaced || (order.incarnation() == incarnation && order.retired()))
+                    && !ProvisionalRetirements.isProvisional(data, localSite, site);
+            if (!awaitsNewestRules(site, isOrdered) && isOrdered && hasPeerAnswered) {
                 proposeCommand(commands.writeRetireSite(site, incarnation));
             }
         } else if (isReplaced && engine.getCutoffIndex(site, incarnation) != ShardEngine.NO_CUTOFF) {
             proposeCommand(commands.writeJoinSite(site, incarnation + 1));
         }
+    }
+
+    /**
+     * If the retired site was the last one with an earlier release, the order lets the newest rules begin. Both
+     * survivors should have them when its log closes, because they put more of what it may have sold in doubt.
+     */
+    private boolean awaitsNewestRules(int site, boolean isOrdered) {
+        long nowNanos = shard.getLoopContext().getTimeSource().getMonotonicNanos();
+        if (shard.getNodeContext().getSiteState().getSiteRulesVersion() < EntryWriter.MAX_RULES_VERSION) {
+            rulesDeadlineNanos = nowNanos + RULES_ADOPTION_NANOS;
+        }
+        maxDeadlinesBySite[site] =
+                isOrdered ? Math.min(maxDeadlinesBySite[site], nowNanos + MAX_RULES_WAIT_NANOS) : Loop.NO_DEADLINE;
+        return nowNanos < Math.min(rulesDeadlineNanos, maxDeadlinesBySite[site]);
     }
 
     private void adoptRetirement(ShardEngine engine, int site, SiteProgress view) {

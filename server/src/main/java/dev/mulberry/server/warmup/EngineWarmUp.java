@@ -97,7 +97,7 @@ final class EngineWarmUp {
             site.addCommand(commands.writeQuoteProtection(0, dealer, Values.MAX_LIMIT, PROTECTION_INTERVAL_MILLIS));
         }
         RiskCommandWriter risk = new RiskCommandWriter();
-        DailyLimit limit = new DailyLimit(Values.MAX_LIMIT, 0, /* active= */ true);
+        DailyLimit limit = DailyLimit.NONE.withMaxValue(Values.MAX_LIMIT);
         for (int firmId = 1 + DEALER_COUNT; firmId <= DEALER_COUNT + CLIENT_FIRM_COUNT; firmId++) {
             site.entry.appendCommand(risk.getBuffer(), 0, risk.writeDailyLimit(0, firmId, limit, 0, 1));
         }

@@ -417,6 +417,20 @@ class DailyLimitScenarioTest extends Scenario {
     }
 
     @Test
+    void siteThatMissedTheRemovalDoesNotEndTheCount() {
+        Fault firstCut = dropMessages(Links.around("c"));
+        setLimit(0);
+        assertThat(buy(traderB, 900)).isEqualTo(900);
+        dropMessages(Links.around("b").and(message -> message.getSchemaId() == AllowanceMessageDecoder.SCHEMA_ID));
+        setLimit(900);
+        firstCut.heal();
+        runForMillis(4_000);
+
+        assertThat(buy(traderA, 1)).isZero();
+        assertThat(buy(traderC, 1)).isZero();
+    }
+
+    @Test
     void firstLimitCountsTheEarlierFillsOfTheDay() {
         assignFirm("Other Fund", "trader-4");
         SimulatedClient trader = connectTrader("b");

@@ -8,6 +8,7 @@ import dev.mulberry.client.model.Post;
 import dev.mulberry.client.session.Queries;
 import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.control.RulesVersionFile;
 import dev.mulberry.node.reference.ProvisionalRetirements;
 import dev.mulberry.simulator.Simulation;
@@ -38,6 +39,17 @@ class MixedReleaseRetirementScenarioTest extends Scenario {
         assertThat(getEngine("a").getRulesVersion()).isEqualTo(MIN_RULES_VERSION);
         assertThat(getEngine("b").getCutoffIndex(SITE_C, 0)).isNotEqualTo(ShardEngine.NO_CUTOFF);
         assertThat(buy(connectTrader("a"), 1000)).isEqualTo(60);
+    }
+
+    @Test
+    void siteWithThePreviousReleaseIsRetiredUnderTheNewestRules() throws IOException {
+        startUpgradeExceptAt("c");
+        loseSiteCAfterItSoldAnIncrease();
+
+        runCommand("a", "site.retire", "c");
+        runForMillis(8000);
+
+        assertThat(listEvents("a", EventType.ISSUED_IN_DOUBT)).hasSize(1);
     }
 
     @Test

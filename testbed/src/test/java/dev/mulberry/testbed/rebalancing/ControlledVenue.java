@@ -52,7 +52,7 @@ record ControlledVenue(Population population) {
                     commands.writeQuoteProtection(0, dealer, Values.MAX_LIMIT, PROTECTION_INTERVAL_MILLIS));
         }
         RiskCommandWriter risk = new RiskCommandWriter();
-        DailyLimit limit = new DailyLimit(Values.MAX_LIMIT, 0, /* active= */ true);
+        DailyLimit limit = DailyLimit.NONE.withMaxValue(Values.MAX_LIMIT);
         for (int firmId = firmIds[population.dealerCount()]; firmId <= firmIds[firmIds.length - 1]; firmId++) {
             entry.appendCommand(risk.getBuffer(), 0, risk.writeDailyLimit(0, firmId, limit, 0, 1));
         }

@@ -77,18 +77,20 @@ public final class AllowanceExchange {
     /**
      * Applies the operator's limit. A shard returns what its pool granted under a higher one, or before there was none.
      */
-    public void applyLimit(DailyLimitCommandDecoder command) {
+    public void applyLimit(DailyLimitCommandDecoder command, int blockLength) {
         int firmId = command.firmId();
         if (firmId == 0 || !Request.isValidId(firmId) || command.shardId() >= command.shardCount()) {
             return;
         }
-        boolean isReduction = command.reductionTotal() > allowances.getReductionTotal(firmId)
-                || (allowances.countsAllFirms() && !allowances.isLimited(firmId));
-        allowances.setLimit(
-                firmId,
-                new DailyLimit(command.maxValue(), command.reductionTotal(), command.active() != 0),
-                command.shardId(),
-                command.shardCount());
+        boolean hasCount = allowances.countsAllFirms() && blockLength >= DailyLimitCommandDecoder.BLOCK_LENGTH;
+        DailyLimit limit = new DailyLimit(
+                command.maxValue(),
+                command.reductionTotal(),
+                command.active() != 0,
+                hasCount ? command.activationCount() : 0);
+        boolean isReduction =
+                limit.reductionTotal() > allowances.getReductionTotal(firmId) || allowances.needsCount(firmId, limit);
+        allowances.setLimit(firmId, limit, command.shardId(), command.shardCount());
         if (isReduction && !allowances.isPool(firmId)) {
             returnBalance(openPoolLink(firmId));
         }
@@ -135,8 +137,11 @@ public final class AllowanceExchange {
         } else if (amount > computeMaxIdleHolding(firmId) / 2 && hasNeutralRules()) {
             allowances.setAwaitsAnswer(firmId, hasPeers());
         }
-        boolean isSenderCounting = blockLength >= AllowanceCommandDecoder.BLOCK_LENGTH && command.isCounting() != 0;
-        if (allowances.countsAllFirms()) {
+        boolean hasAllFields = blockLength >= AllowanceCommandDecoder.BLOCK_LENGTH;
+        boolean isSenderCounting = hasAllFields && command.isCounting() != 0;
+        // A sender that has yet to hear of the last removal may still fill without a limit.
+        if (allowances.countsAllFirms()
+                && (hasAllFields ? command.activationCount() : 1) >= allowances.getActivationCount(firmId)) {
             recordCount(firmId, link, command, isSenderCounting);
         }
         long inFlight = links.getSent(link) - command.receivedTotal();
@@ -475,7 +480,8 @@ public final class AllowanceExchange {
                 .settledTotal(allowances.getSettledTotal(firmId, localSite))
                 .coveredTotal(allowances.getCoveredTotal(firmId))
                 .recipientSettledTotal(computeRecipientSettledTotal(firmId, links.getSite(link)))
-                .isCounting((short) (allowances.isCounting(firmId) ? 1 : 0));
+                .isCounting((short) (allowances.isCounting(firmId) ? 1 : 0))
+                .activationCount(allowances.getActivationCount(firmId));
         listener.onAllowanceMessage(links.getSite(link), links.getShardId(link), buffer);
     }
 
