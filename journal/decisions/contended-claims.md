@@ -8,7 +8,8 @@
 The property came first. `ContendedBookRun` draws one to four rival blocks, small orders at any sites, a minimum fill quantity, resting blocks, a reduction and unequal links. It requires that:
 
 - each order gets, up to every price, what one book gives it from its own fills and all that remains at the end;
-- a fill after a wait takes nothing that older waiting orders need, as far as its site knows; and
+- a fill after a wait takes nothing that older waiting orders need, as far as its site knows;
+- no order passes over a share of its site, or expires beside one; and
 - no link has more than two transfers in one slot of the rate limit. The second is a deferred one beside a push.
 
 Under rules version 6, 17 of the first 90 seeds fail, and seed 97 logs transfers of one minimum fill quantity until the test's heap is full. Under version 7, 6,000 seeds pass.
@@ -54,7 +55,7 @@ A third is what parking would have moved two seconds later anyway. Without the s
 | Version 6 | 2,548, 238, 130 | 2,867, 286, 197 |
 | No claims, as in 0.6.0 | 2, 0, 0 | 31, 26, 0 |
 | The rate limit, and an order takes the shares within its bound if the peers are forecast to ask for as much | 9, 4, 0 | 694, 238, 208 |
-| **The rate limit, and orders gather once four large claims are outstanding** | 56, 42, 0 | 56, 27, 0 |
+| **The rate limit, and orders gather once four large claims are outstanding** | 15, 7, 0 | 28, 21, 0 |
 
 **Claims cannot be made right there.** Each order waits for the earlier ones, while their postings are sold and replaced, so a queue forms that never drains. Such a book gathers as 0.6.0 did.
 The forecast alone is no signal for that: one block inflates a book's mean order, and the next block then passed over a better price. Counting the claims of small orders too made

@@ -14,6 +14,7 @@ import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.engine.site.ShardClock;
+import dev.mulberry.protocol.PostingState;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
@@ -187,6 +188,9 @@ final class ContendedBookRun {
     }
 
     private void recordEvent(TestSite site, Event event) {
+        if (event.getType() == EventType.FILL || event.getType() == EventType.ORDER_EXPIRED) {
+            checkLocalShares(site, event);
+        }
         if (event.getType() == EventType.TRANSFER) {
             transferNanos
                     .computeIfAbsent(List.of(site.site, event.getInt(EventField.SITE)), _ -> new ArrayList<>())
@@ -200,6 +204,22 @@ final class ContendedBookRun {
             List<Event> events = listEvents(site);
             priorityChecks.add(() -> checkPriority(events));
         }
+    }
+
+    /** An order passes over no share of its site, unless a minimum or an undecided park may keep it from that. */
+    private void checkLocalShares(TestSite site, Event event) {
+        SentOrder order = orders.get(event.getRequestId());
+        if (minFillQuantity > 0
+                || order.minQuantity > 0
+                || !site.findEvents(EventType.PARK).isEmpty()) {
+            return;
+        }
+        long maxPrice = event.getType() == EventType.FILL ? event.get(EventField.PRICE) - 1 : order.limitPrice;
+        assertThat(site.engine.getQueries().getPostingQuotas(INSTRUMENT, 0, Integer.MAX_VALUE))
+                .as("shares that order %d of seed %d passes over", order.id, seed)
+                .noneMatch(quota -> quota.price() <= maxPrice
+                        && quota.state() == PostingState.ACTIVE
+                        && quota.shares().get(site.site) > 0);
     }
 
     private void checkFills(SentOrder order, List<Event> events) {

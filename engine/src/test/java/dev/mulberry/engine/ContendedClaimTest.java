@@ -160,21 +160,38 @@ class ContendedClaimTest extends ThreeSiteFixture {
         assertThat(b.findEvents(EventType.FILLS_CLAIMED)).hasSize(claimCount + 1);
     }
 
+    /** The older order has the quota of site a, and awaits that of the distant site c. */
     @Test
-    void orderWhoseWaitEndsTakesOnlyTheSharesThatOlderClaimsLeave() {
+    void orderBehindAClaimGetsTheSharesThatItsCancelLeaves() {
         long bestId = offer(a, BEST, 6 * MILLION);
-        long worseId = offer(a, WORSE, 6 * MILLION);
+        offer(a, WORSE, 6 * MILLION);
         venue.advancePastTimeouts();
-        venue.setCut(b.site, a.site, true);
-        venue.setCut(b.site, c.site, true);
+        long olderId = sendOrder(b, TimeInForce.DAY, WORSE, 12 * MILLION, 12 * MILLION, 1000);
+        venue.setDelay(c.site, b.site, 400);
+        venue.setDelay(c.site, a.site, 400);
+        long youngerId = sendOrder(b, TimeInForce.IOC, BEST, 4 * MILLION, 0, 1000);
+        venue.advance(200);
+        assertThat(b.sumFills(youngerId)).isZero();
 
-        long olderId = sendOrder(b, TimeInForce.FOK, BEST, 6 * MILLION, 0, 1000);
-        long youngerId = buy(b, TimeInForce.IOC, WORSE, 6 * MILLION);
-        venue.advance(2 * WAIT_MILLIS);
-        healSite(b);
+        b.cancel(TRADER, ++lastId, olderId);
+        venue.advancePastTimeouts();
 
-        assertThat(listFills(b, olderId)).containsExactly(new Fill(bestId, BEST, 6 * MILLION));
-        assertThat(listFills(b, youngerId)).containsExactly(new Fill(worseId, WORSE, 2 * MILLION));
+        assertThat(listFills(b, youngerId)).containsExactly(new Fill(bestId, BEST, 4 * MILLION));
+    }
+
+    @Test
+    void orderWithoutAClaimPassesOverNoClaimedShare() {
+        buy(a, TimeInForce.DAY, WORSE + 1, 900_000);
+        long youngerId = sendOrder(a, TimeInForce.DAY, WORSE, 100_000, 0, 0);
+        venue.advancePastTimeouts();
+
+        offer(c, BEST, 900_000);
+        long worseId = offer(c, WORSE, 900_000);
+        venue.advance(TestVenue.ROUND_TRIP_MILLIS);
+        assertThat(a.sumFills(youngerId)).isZero();
+        venue.advancePastTimeouts();
+
+        assertThat(listFills(a, youngerId)).containsExactly(new Fill(worseId, WORSE, 100_000));
     }
 
     @Test

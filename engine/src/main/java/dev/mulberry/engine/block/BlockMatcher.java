@@ -13,7 +13,6 @@ import dev.mulberry.engine.policy.Policies;
 import dev.mulberry.engine.policy.QuotaMover;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.WorkBudget;
-import java.util.function.IntToLongFunction;
 
 /** Makes those fills of one central book that this site's shares already cover, in order, and no other. */
 public final class BlockMatcher {
@@ -49,7 +48,6 @@ public final class BlockMatcher {
     private final CentralMatch match;
     private final ClaimCongestion congestion;
     private final Claim claim = new Claim();
-    private final IntToLongFunction shareLimits = this::computeShareLimit;
 
     public BlockMatcher(
             ShardState state,
@@ -129,37 +127,33 @@ public final class BlockMatcher {
     }
 
     /**
-     * Keeps the {@link Matcher} from what the claims before the waiting order in {@code row} need, and returns the
-     * worst rank at which that order may meanwhile fill under price protection. The caller removes the matcher's
-     * limits.
+     * Returns the worst rank up to which the waiting order in {@code row} can match the shares without a claim, and
+     * take nothing that earlier claims need.
      */
-    public long withholdClaimedShares(Order order, int row) {
+    public long findUnclaimedRank(Order order, int row) {
+        long maxRank = order.getLimitRank();
+        long bestRank = postings.findBestRank(order.getBook(), Postings.WEIGHT_TRADABLE);
         if (!policies.hasContentionRules()
                 || !policies.allowsClaims()
                 || (hasLaterOrder(order, row) && isHot(order))
-                || !orders.reachesRank(row, postings.findBestRank(order.getBook(), Postings.WEIGHT_TRADABLE))) {
-            return order.getLimitRank();
+                || !orders.reachesRank(row, bestRank)) {
+            return maxRank;
         }
         loadEarlierClaims(order, row);
         match.takeClaims(order.getBook(), queue);
-        long bestTakenRank = match.findBestTakenRank(order.getFirmId());
-        if (bestTakenRank <= order.getLimitRank()) {
-            matcher.setShareLimits(shareLimits);
+        if (match.awaitsReduction()) {
+            return bestRank - 1;
         }
-        if (order.getQuotaWaitNanos() < state.getMaxRoundTripNanos()) {
-            return order.getLimitRank();
+        ClaimedQuantities claimed = match.getClaimedQuantities();
+        for (int index = 0; index < claimed.getPostingCount(); index++) {
+            int posting = claimed.getPosting(index);
+            long quantity = escrow.computeLocalFillQuantity(posting, order.getRemaining(), 1);
+            if (quantity > Math.min(computeUnclaimedShare(posting), match.computeSurplus(index))
+                    && !state.isBlocked(order.getFirmId(), posting)) {
+                maxRank = Math.min(maxRank, postings.getRank(posting) - 1);
+            }
         }
-        return match.awaitsReduction() ? Long.MIN_VALUE : order.computeProtectedRank(bestTakenRank);
-    }
-
-    /** Returns what a fill may take of the share, so that it leaves the taken fills possible and a valid share. */
-    private long computeShareLimit(int posting) {
-        long share = escrow.getSpendableShare(posting);
-        int index = match.getClaimedQuantities().findIndex(posting);
-        long limit = index == ClaimedQuantities.ABSENT
-                ? share
-                : Math.clamp(match.computeSurplus(index), 0, computeUnclaimedShare(posting));
-        return limit == share ? share : Math.max(0, Math.min(limit, share - escrow.getMinFillQuantity(posting)));
+        return maxRank;
     }
 
     /**
@@ -280,6 +274,9 @@ public final class BlockMatcher {
                     || postings.getRank(posting) > maxRank
                     || (followsClaims && posting != skipBlockedPostings(order, nextLocal, remaining))) {
                 return fill;
+            }
+            if (computeUnclaimedShare(posting) < escrow.getSpendableShare(posting) && quantity < remaining) {
+                return fill + 1;
             }
             remaining -= quantity;
             if (followsClaims) {

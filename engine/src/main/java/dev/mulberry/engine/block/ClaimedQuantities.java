@@ -12,7 +12,8 @@ import org.agrona.collections.LongArrayList;
  */
 final class ClaimedQuantities {
     static final int NO_SITE = -1;
-    static final int ABSENT = -1;
+
+    private static final int ABSENT = -1;
 
     private final Int2IntHashMap indexesByPosting = new Int2IntHashMap(ABSENT);
     private final IntArrayList postings = new IntArrayList();
@@ -62,11 +63,6 @@ final class ClaimedQuantities {
 
     long getQuantity(int index, int site) {
         return quantities.getLong(index * MAX_SITE_COUNT + site);
-    }
-
-    /** Returns the number of {@code posting}, or {@link #ABSENT}. */
-    int findIndex(int posting) {
-        return indexesByPosting.get(posting);
     }
 
     /** Returns what the claims of {@code site} take of {@code posting}, which may be 0. */

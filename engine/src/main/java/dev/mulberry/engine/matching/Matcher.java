@@ -16,8 +16,6 @@ import dev.mulberry.engine.state.SumTrees;
 import dev.mulberry.engine.state.WorkBudget;
 import dev.mulberry.protocol.PriceType;
 import java.util.function.IntConsumer;
-import java.util.function.IntToLongFunction;
-import org.jspecify.annotations.Nullable;
 
 /** Fills an order from this site's shares, best price first and oldest first, at each posting's price. */
 public final class Matcher {
@@ -51,9 +49,6 @@ public final class Matcher {
     /** Whether the last walk met a posting that its order may not trade. Valid during one call too. */
     private boolean passedBlockedPosting;
 
-    /** By posting, what a walk may take of the share, or null for all of it. Valid during one attempt of an order. */
-    private @Nullable IntToLongFunction shareLimits;
-
     /** Creates a matcher that passes to {@code fillHandler} the posting of each fill. */
     public Matcher(ShardState state, EventLog log, SearchLimit search, IntConsumer fillHandler) {
         this.state = state;
@@ -66,11 +61,6 @@ public final class Matcher {
         this.search = search;
         evidence = new PriceEvidence(state, log);
         this.fillHandler = fillHandler;
-    }
-
-    /** Makes the walks leave some of the shares to other orders, until it is called with null. */
-    public void setShareLimits(@Nullable IntToLongFunction newShareLimits) {
-        shareLimits = newShareLimits;
     }
 
     /**
@@ -204,14 +194,13 @@ public final class Matcher {
             }
             creditReclaimedReserve(posting);
             long missing = required - (initialRemaining - remaining);
-            long share = shareLimits == null ? escrow.getSpendableShare(posting) : shareLimits.applyAsLong(posting);
-            long quantity = escrow.computeFillQuantity(posting, share, remaining, missing);
+            long quantity = escrow.computeLocalFillQuantity(posting, remaining, missing);
             if (quantity < missing && leavesUnfillableRemainder(posting, quantity, remaining)) {
                 quantity = 0;
             }
             if (state.isBlocked(order.getFirmId(), posting)) {
                 passedBlockedPosting = true;
-            } else if (quantity == 0 && (postings.getMinQuantity(posting) > 0 || shareLimits != null)) {
+            } else if (quantity == 0 && postings.getMinQuantity(posting) > 0) {
                 skippedCount++;
             } else if (escrow.hasPredecessorBalances(posting)) {
                 // A scan is removing such shares, so a later walk gets further.

@@ -70,7 +70,9 @@ final class OrderExecutor {
         REQUEST_PLANNED,
         /** The order claims the fills that it lacks. */
         CLAIM_PLANNED,
-        /** The order keeps its priority, and awaits the end of a reduction or the peers' claims. */
+        /**
+         * The order keeps its priority, and awaits the end of a reduction, the peers' claims or earlier orders' fills.
+         */
         DEFERRED,
         /** Quota exists, but a request would not bring it. */
         UNOBTAINABLE,
@@ -116,8 +118,8 @@ final class OrderExecutor {
     /** The worst rank at which the last match was allowed to fill. Valid during one attempt too. */
     private long maxRank;
 
-    /** Likewise, the worst rank that price protection allows beside the shares that earlier claims need. */
-    private long maxRankAfterClaims;
+    /** Likewise, the worst rank before the shares that earlier claims need. */
+    private long unclaimedRank;
 
     /** Likewise, whether the attempt has passed the checks of the daily limits. */
     private boolean hasMatched;
@@ -364,14 +366,24 @@ final class OrderExecutor {
         Outcome shortage = classifyShortage(order);
         awaitsBetterPrice &= shortage == Outcome.UNOBTAINABLE;
         boolean mayInherit = isNew(row) || (result == BlockMatcher.Result.YIELD_TO_UNSUPPLIED && !hasRested(row));
-        return shortage == Outcome.UNOBTAINABLE && mayInherit ? Outcome.CLAIM_PLANNED : shortage;
+        return shortage == Outcome.UNOBTAINABLE && mayInherit
+                ? Outcome.CLAIM_PLANNED
+                : deferBesideShares(order, shortage);
     }
 
     private Outcome matchSharesAndPlan(Order order, int row, boolean mayWait, long quantityAhead, Discount discount) {
-        maxRankAfterClaims = isNew(row) ? order.getLimitRank() : blockMatcher.withholdClaimedShares(order, row);
+        // The last attempt of an IOC or FOK order takes whatever its site has.
+        boolean yields = !isNew(row) && (mayWait || order.isDay());
+        unclaimedRank = yields ? blockMatcher.findUnclaimedRank(order, row) : order.getLimitRank();
         Outcome outcome = matchUnclaimedSharesAndPlan(order, row, mayWait, quantityAhead, discount);
-        matcher.setShareLimits(null);
-        return outcome;
+        return unclaimedRank < order.getLimitRank() ? deferBesideShares(order, outcome) : outcome;
+    }
+
+    /** An order does not expire before its time beside shares that earlier orders may yet leave to it. */
+    private Outcome deferBesideShares(Order order, Outcome outcome) {
+        return outcome == Outcome.UNOBTAINABLE && !order.isDay() && sumTradable(order, order.getLimitRank()) > 0
+                ? Outcome.DEFERRED
+                : outcome;
     }
 
     private Outcome matchUnclaimedSharesAndPlan(
@@ -504,14 +516,14 @@ final class OrderExecutor {
             return MatchResult.SUSPENDED;
         }
         maxRank = reference == NO_ROW ? order.getLimitRank() : order.computeProtectedRank(postings.getRank(reference));
-        boolean followsClaims = isProtected && maxRankAfterClaims < maxRank;
-        maxRank = followsClaims ? maxRankAfterClaims : maxRank;
         // A partial fill could leave the order below the reference posting's minimum.
         boolean allOrNone = reference != NO_ROW && postings.getMinQuantity(reference) > 0;
-        MatchResult result =
-                matcher.matchOrder(order, maxRank, allOrNone ? order.getRemaining() : order.getRequiredQuantity());
+        MatchResult result = matcher.matchOrder(
+                order,
+                Math.min(maxRank, unclaimedRank),
+                allOrNone ? order.getRemaining() : order.getRequiredQuantity());
         mover.flush();
-        awaitsBetterPrice = (reference != NO_ROW || followsClaims)
+        awaitsBetterPrice = reference != NO_ROW
                 && order.getRemaining() > 0
                 && sumTradable(order, order.getLimitRank()) > (allOrNone ? 0 : sumTradable(order, maxRank));
         return allOrNone && result == MatchResult.OVER_LIMIT ? MatchResult.COMPLETE : result;
