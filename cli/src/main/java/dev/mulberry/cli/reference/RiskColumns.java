@@ -1,6 +1,5 @@
 package dev.mulberry.cli.reference;
 
-import dev.mulberry.cli.base.PriceConverter;
 import dev.mulberry.client.model.RiskDefinition;
 import dev.mulberry.csv.CsvRow;
 import dev.mulberry.protocol.Prices;

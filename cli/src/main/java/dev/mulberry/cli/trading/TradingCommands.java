@@ -1,6 +1,6 @@
 package dev.mulberry.cli.trading;
 
-import dev.mulberry.cli.base.PriceConverter;
+import dev.mulberry.cli.reference.PriceConverter;
 import dev.mulberry.client.Session;
 import dev.mulberry.client.model.Amend;
 import dev.mulberry.client.model.Cancel;

@@ -1,4 +1,4 @@
-package dev.mulberry.cli.base;
+package dev.mulberry.cli.reference;
 
 import java.math.BigDecimal;
 import java.util.Optional;
