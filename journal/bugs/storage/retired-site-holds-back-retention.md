@@ -9,4 +9,4 @@ Retention also stops at a gap, and one that no site can fill stayed for good.
 
 **Cost.** A replacement that comes later than the retention period needs more of the archive.
 
-**Test.** `RetentionTest.retiredSiteHoldsNothingBack`, which asserted the opposite before, and `HistoryCopyScenarioTest.lostEventsExpireAndHoldNoLaterOnesBack`.
+**Test.** `RetentionTest.retiredSiteHoldsNothingBack`, which asserted the opposite before, and `HistoryCopyScenarioTest.eventsThatEveryNodeHasReopenedReturnFromAnArchiveOrExpire`.

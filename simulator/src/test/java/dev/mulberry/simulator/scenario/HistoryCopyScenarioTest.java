@@ -136,27 +136,6 @@ class HistoryCopyScenarioTest extends Scenario {
     }
 
     @Test
-    void lostEventsExpireAndHoldNoLaterOnesBack() {
-        Simulation stoppedSimulation = new Simulation(ClusterSettings.SHORT_RETENTION.withNodeCounts(3), 1, null);
-        stoppedSimulation.getLiveNodes().forEach(node -> node.setSettings(NO_RETENTION));
-        startTrading(stoppedSimulation);
-        fillOrders(trader, 60);
-        for (SimulatedNode node : simulation.getNodes("a")) {
-            node.getDisk().removeFile(node.getDisk().listPaths("history/0-0/0").getFirst());
-            node.setSettings(RETENTION);
-        }
-        cyclePower("a");
-
-        for (int round = 0; round < 200; round++) {
-            fillOrders(trader, 1);
-            runForMillis(30);
-        }
-
-        assertThat(simulation.getNodes("a"))
-                .allMatch(node -> getLog(node).getStartPosition().index() > 600);
-    }
-
-    @Test
     void replicaThatReplaysTheAdoptionReplacesNoCopyBeforeItHasTheHistory() {
         startWithHistory(LARGE_LOG.withNodeCounts(1, 1, 2).withReplicaCount(1), 150);
         retireSite("c");
