@@ -11,7 +11,7 @@ import quickfix.field.MsgType;
  */
 final class MessageScan implements PagedTask {
     /** Releases up to 0.4.0 stored these too. */
-    private static final Set<String> SKIPPED_TYPES = Set.of(
+    static final Set<String> SKIPPED_TYPES = Set.of(
             MsgType.LOGON,
             MsgType.LOGOUT,
             MsgType.HEARTBEAT,

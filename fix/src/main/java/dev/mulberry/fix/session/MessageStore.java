@@ -21,8 +21,8 @@ public final class MessageStore {
     private static final String RESET_COUNT = "reset_count";
     private static final String START_MILLIS = "sequence_start_millis";
     private static final String FIRST_UNACKNOWLEDGED_KEY = "first_unacknowledged_key";
+    private static final String NEXT_COPY_KEY = "next_copy_key";
 
-    /** Also what releases up to 0.7.0 left, which recorded no acknowledgements. */
     private static final long ALL_ACKNOWLEDGED = 0;
 
     private static final long SEQUENCE_MASK = (1L << Integer.SIZE) - 1;
@@ -34,6 +34,9 @@ public final class MessageStore {
     private final SessionProperties properties;
     private final RecentRows<Long, Row> recentRows;
 
+    /** Releases up to 0.7.0 recorded no acknowledgements, so the client may lack any message since their last reset. */
+    private final long defaultUnacknowledgedKey;
+
     /** No stored message has a higher key. */
     private long maxStoredKey;
 
@@ -42,6 +45,7 @@ public final class MessageStore {
         this.session = session;
         this.properties = properties;
         this.recentRows = new RecentRows<>(store, Row::key);
+        this.defaultUnacknowledgedKey = isNewSession() ? ALL_ACKNOWLEDGED : getKey(1);
         this.maxStoredKey = getNextKey() - 1;
     }
 
@@ -118,7 +122,10 @@ public final class MessageStore {
                 : MessageBlocks.splitBlock(blocks.getFirst());
     }
 
+    /** Copying that is incomplete starts again, which keeps the order of the messages. */
     public void resetSequences() {
+        properties.writeNumber(FIRST_UNACKNOWLEDGED_KEY, getFirstUnacknowledgedKey());
+        properties.writeNumber(NEXT_COPY_KEY, 0);
         properties.writeNumber(NEXT_SENDER, 1);
         properties.writeNumber(NEXT_TARGET, 1);
         properties.writeNumber(RESET_COUNT, getResetCount() + 1);
@@ -148,24 +155,29 @@ public final class MessageStore {
         return firstKey != ALL_ACKNOWLEDGED && firstKey < getKey(0);
     }
 
-    /** Removes and returns a page of those, which may be empty. The caller must append their copies in this step. */
+    /** Returns the next page of those, which may be empty. The caller must append their copies in this step. */
     List<StoredMessage> takeUncopiedMessages() {
         if (!hasUncopiedMessages()) {
             return List.of();
         }
         long firstKey = getFirstUnacknowledgedKey();
-        long resetKey = firstKey & ~SEQUENCE_MASK;
-        List<StoredMessage> page = readPageFromKey(firstKey).stream()
+        long copyKey = Math.max(firstKey, properties.readNumber(NEXT_COPY_KEY, 0));
+        long resetKey = copyKey & ~SEQUENCE_MASK;
+        List<StoredMessage> page = readPageFromKey(copyKey).stream()
                 .map(StoredMessage::parseMessage)
-                .filter(message -> resetKey + message.sequence() >= firstKey)
+                .filter(message -> resetKey + message.sequence() >= copyKey)
                 .toList();
-        properties.writeNumber(
-                FIRST_UNACKNOWLEDGED_KEY,
-                resetKey + (page.isEmpty() ? SEQUENCE_MASK : page.getLast().sequence()) + 1);
-        if (page.isEmpty()) {
+        long nextKey =
+                resetKey + (page.isEmpty() ? SEQUENCE_MASK : page.getLast().sequence()) + 1;
+        properties.writeNumber(NEXT_COPY_KEY, nextKey);
+        if (nextKey >= getKey(0)) {
+            properties.writeNumber(FIRST_UNACKNOWLEDGED_KEY, nextKey);
             deleteEarlierMessages();
         }
-        return page;
+        // After an interrupted attempt, the originals of its copies have been taken again.
+        return resetKey <= firstKey
+                ? page
+                : page.stream().filter(message -> !message.isCopy()).toList();
     }
 
     private void deleteEarlierMessages() {
@@ -176,7 +188,7 @@ public final class MessageStore {
     }
 
     private long getFirstUnacknowledgedKey() {
-        return properties.readNumber(FIRST_UNACKNOWLEDGED_KEY, ALL_ACKNOWLEDGED);
+        return properties.readNumber(FIRST_UNACKNOWLEDGED_KEY, defaultUnacknowledgedKey);
     }
 
     long getResetCount() {

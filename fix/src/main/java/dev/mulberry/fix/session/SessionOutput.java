@@ -6,6 +6,7 @@ import dev.mulberry.fix.message.InboundMessage;
 import dev.mulberry.fix.message.OutboundMessage;
 import dev.mulberry.fix.message.Violation;
 import java.time.InstantSource;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quickfix.field.BeginSeqNo;
@@ -24,6 +25,16 @@ final class SessionOutput {
     private static final int MAX_LOGGED_EVENTS_PER_SECOND = 10;
 
     private static final int MAX_PADDING_HEARTBEAT_COUNT = 1_000;
+
+    /**
+     * These name a MsgSeqNum or a QuoteID, which the client can use again after a reset. A copy would answer that
+     * message.
+     */
+    private static final Set<String> AMBIGUOUS_ANSWER_TYPES = Set.of(
+            MsgType.REJECT,
+            MsgType.BUSINESS_MESSAGE_REJECT,
+            MsgType.QUOTE_STATUS_REPORT,
+            MsgType.MASS_QUOTE_ACKNOWLEDGEMENT);
 
     private final SessionId sessionId;
     private final MessageStore messages;
@@ -110,8 +121,8 @@ final class SessionOutput {
     /** Sends copies of a page of the unacknowledged messages from before a reset, and returns whether more remain. */
     boolean copyUnacknowledgedPage() {
         messages.takeUncopiedMessages().stream()
-                // A Reject names its message only by a number that the reset has voided.
-                .filter(message -> !message.type().equals(MsgType.REJECT))
+                .filter(message -> !AMBIGUOUS_ANSWER_TYPES.contains(message.type()))
+                .filter(message -> !MessageScan.SKIPPED_TYPES.contains(message.type()))
                 .forEach(this::sendCopy);
         return messages.hasUncopiedMessages();
     }

@@ -43,6 +43,11 @@ record StoredMessage(String type, int sequence, String sendingTime, String tail)
                 + tail);
     }
 
+    /** Returns whether {@link #formatCopy} added the PossResend. That of an original follows TargetCompID. */
+    boolean isCopy() {
+        return tail.startsWith(POSSIBLE_RESEND);
+    }
+
     private String formatStart(int messageSequence) {
         return "35=" + type + Framing.SOH + "34=" + messageSequence + Framing.SOH + "49=" + SessionId.GATEWAY_COMP_ID
                 + Framing.SOH;

@@ -6,6 +6,8 @@ import dev.mulberry.fix.loop.PagedTask;
 import dev.mulberry.fix.store.Store;
 import dev.mulberry.fix.store.StoreFixtures;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -82,6 +84,47 @@ class UnacknowledgedMessagesTest extends SessionTestBase {
             Stream<String> copies =
                     IntStream.range(page * pageSize, (page + 1) * pageSize).mapToObj(index -> "97=Y|11=report" + index);
             session.expectMessages(Stream.concat(Stream.of("35=A"), copies).toArray(String[]::new));
+        }
+    }
+
+    @Test
+    void aResetDuringTheCopiesKeepsTheirOrder() throws Exception {
+        int reportCount = 2 * PagedTask.PAGE_ROW_COUNT;
+        IntStream.range(0, reportCount).forEach(index -> session.sendReport("report" + index));
+        session.limitCopyPages(1);
+        session.logOn(1, "141=Y|");
+        session.sendReport("report" + reportCount);
+        session.discardMessages();
+        session.limitCopyPages(Integer.MAX_VALUE);
+
+        session.logOn(1, "141=Y|");
+
+        List<String> expectedFields = new ArrayList<>(List.of("35=A"));
+        IntStream.rangeClosed(0, reportCount).forEach(index -> expectedFields.add("97=Y|11=report" + index));
+        expectedFields.add("35=1");
+        session.expectMessages(expectedFields.toArray(String[]::new));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"gateway-0.5.0.zip", "gateway-0.7.0.zip"})
+    void whatAnEarlierReleaseSentIsUnacknowledged(String fixture, @TempDir Path directory) throws Exception {
+        try (Store released = new Store(StoreFixtures.unpackFixture(fixture, directory))) {
+            SessionFixture trader = new SessionFixture(released, "trader-1");
+
+            trader.logOn(1, "141=Y|");
+
+            trader.expectMessages("35=A", "97=Y|150=0", "97=Y|150=5", "97=Y|150=F", "97=Y|150=I", "35=1");
+        }
+    }
+
+    @Test
+    void aQuoteAnswerIsNotCopiedBecauseItsQuoteIdCanBeReused(@TempDir Path directory) throws Exception {
+        try (Store released = new Store(StoreFixtures.unpackFixture("gateway-0.7.0.zip", directory))) {
+            SessionFixture dealer = new SessionFixture(released, "dealer-1");
+
+            dealer.logOn(1, "141=Y|");
+
+            dealer.expectMessages("35=A", "35=r", "150=0", "150=F", "35=1");
         }
     }
 
