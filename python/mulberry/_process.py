@@ -28,7 +28,7 @@ _MAX_ERROR_LENGTH = 2000
 _READ_BYTES = 1 << 16
 _DEADLINE_SCAN_MILLIS = 1000
 
-# The child applies a call's timeout. If it has not answered this much later, it is stopped.
+# The child applies a call's timeout. If it has not answered this much later, it hangs and is killed.
 _ANSWER_MARGIN_SECONDS = 5.0
 
 # A terminal or a service manager signals every process of an application, and the child must still send its last
@@ -124,24 +124,28 @@ class SessionProcess:
         self._fail_all_calls("the session belongs to the process that forked this one; call connect here")
 
     def _read_lines(self) -> Iterator[bytes]:
-        """Yields the JSON lines of the output, and fails the calls that pass their deadlines while it is silent."""
+        """Yields the JSON lines of the output, or raises TimeoutError if it is silent past the deadline of a call."""
         poller = select.poll()
         poller.register(self._output, select.POLLIN)
         partial_line = bytearray()
+        was_overdue = False
         while True:
             if poller.poll(_DEADLINE_SCAN_MILLIS):
                 if not (chunk := self._output.read(_READ_BYTES)):
                     return
+                was_overdue = False
                 partial_line += chunk
                 if b"\n" in chunk:
                     *lines, partial_line = partial_line.split(b"\n")
                     # A JVM option can make the JVM print lines of its own before the logon.
                     yield from (bytes(line) for line in lines if line.startswith(b"{"))
+            elif was_overdue:
+                raise TimeoutError("it has not answered a call within its timeout")
             else:
+                # One more interval, because both processes may have been paused together.
                 now = time.monotonic()
-                for call_id, call in self._calls_by_id.copy().items():
-                    if call.deadline is not None and call.deadline < now:
-                        self._fail_call(call_id, call, "the session's process has not answered within the timeout")
+                calls = self._calls_by_id.copy().values()
+                was_overdue = any(call.deadline is not None and call.deadline < now for call in calls)
 
     def _read_answers(self) -> None:
         cause = "the session's process has exited."
@@ -149,6 +153,8 @@ class SessionProcess:
             for line in self._lines:
                 answer = json.loads(line)
                 self._answer_call(int(answer["id"]), answer)
+        except TimeoutError as error:
+            cause = f"the session's process was killed, because {error}."
         except Exception as error:
             cause = f"the session has ended, because an answer of its process is unreadable: {error!r}."
         finally:
@@ -166,14 +172,11 @@ class SessionProcess:
             call.set_answer(answer)
             self._answered_calls.put(call)
 
-    def _fail_call(self, call_id: int, call: Call[Any], detail: str) -> None:
-        error = {"reason": "OUTCOME_UNKNOWN", "detail": detail}
-        self._answer_call(call_id, {"request_id": call.request_id, "error": error})
-
     def _fail_all_calls(self, detail: str) -> None:
         self._end_detail = detail
+        error = {"reason": "OUTCOME_UNKNOWN", "detail": detail}
         for call_id, call in self._calls_by_id.copy().items():
-            self._fail_call(call_id, call, detail)
+            self._answer_call(call_id, {"request_id": call.request_id, "error": error})
 
     def _stop_process(self) -> str:
         """Returns the end of the process's standard error."""

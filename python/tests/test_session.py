@@ -375,11 +375,13 @@ class BrokenProcessTest(unittest.TestCase):
         with self.assertRaisesRegex(mulberry.MulberryError, "UNAVAILABLE"):
             session.cancel_all()
 
-    def test_a_silent_process_ends_a_call_after_its_timeout(self) -> None:
+    def test_a_silent_process_is_killed_after_the_timeout_of_a_call(self) -> None:
         session = self.connect_to_script("")
 
         with patch("mulberry._process._ANSWER_MARGIN_SECONDS", 0), self.assertRaises(mulberry.OutcomeUnknownError):
             session.submit(mulberry.MassCancel(), timeout=0).result(20)
+        # It could otherwise start the request later, under an id that the application does not know.
+        self.assertIsNotNone(session._process._process.returncode)
 
 
 class FillBatchTest(unittest.TestCase):

@@ -9,7 +9,7 @@
 | A quantity of NaN | The answer to a malformed line had no id, and the `KeyError` ended the reader thread | The command reads the id of a malformed line if it comes first. Any failure of the reader fails all calls and ends the child |
 | `-Xlog:gc*` | The JVM wrote into the middle of an answer | `ExclusiveOutput` keeps a private copy of standard output, and points descriptor 1 at standard error |
 | `cancel_all()` in a signal handler | The interrupted thread held the lock of the pipe or of the table of calls | Neither the reader nor the writer thread takes a lock that the application can hold |
-| A stopped child | Only the child applied timeouts | The reader fails a call 5 s after its timeout if the child is silent |
+| A stopped child | Only the child applied timeouts | The reader kills a child that is silent 7 s after a call's timeout, and then fails all calls. The first fix only failed the call; a second tester resumed the child, which then started an order whose id nobody knew |
 
 Reentrant locks alone were not enough. The handler can interrupt `Future.result` while it holds the future's lock, and the reader then blocks on that future before it reaches the handler's answer.
 So `Call` publishes its answer without a lock, and a separate thread runs the callbacks, which may now call the session. A writer thread for every line was rejected, because it can wait 5 ms for the
