@@ -233,8 +233,11 @@ public final class Allowances {
                 table.set(firmId, PREVIOUS_USED, 0);
             }
         } else {
-            if (countsAllFirms()) {
-                table.set(firmId, PREVIOUS_USED, getUsed(firmId));
+            if (countsAllFirms() && getUsed(firmId) > 0) {
+                // A new zone can move both counts into the previous day.
+                boolean keepsPrevious = isNewZone && days.toDay(table.get(firmId, PREVIOUS_FILL_TIMESTAMP)) >= day - 1;
+                long previousUsed = keepsPrevious ? table.get(firmId, PREVIOUS_USED) : 0;
+                table.set(firmId, PREVIOUS_USED, Math.min(MAX_COUNTED_VALUE, previousUsed + getUsed(firmId)));
                 table.set(firmId, PREVIOUS_FILL_TIMESTAMP, lastFillTimestamp);
             }
             table.set(firmId, USED, 0);

@@ -442,11 +442,16 @@ class DailyLimitScenarioTest extends Scenario {
         assertThat(awaitFilledQuantity(sendBuyWithLongWait(trader, 100))).isEqualTo(100);
     }
 
-    @Test
-    void timeZoneThatReturnsToThePreviousDateKeepsItsUse() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void timeZoneThatReturnsToThePreviousDateKeepsItsUse(boolean followsAnotherChange) {
         loadZoneWithMidnightIn(4);
         assertThat(awaitFilledQuantity(sendBuyWithLongWait(traderA, 800))).isEqualTo(800);
         runForMillis(9_000);
+        if (followsAnotherChange) {
+            loadZoneWithMidnightIn(-6);
+            runForMillis(1_500);
+        }
         assertThat(buy(traderB, 50)).isEqualTo(50);
 
         loadZoneWithMidnightIn(8);
