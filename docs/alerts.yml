@@ -79,7 +79,7 @@ groups:
       # What survives a collection of the old generation is live data.
       - alert: MulberryHeapNearlyFull
         expr: >-
-          max by (site) (jvm_memory_pool_collection_used_bytes{job="mulberry", pool=~".*Old.*"}
+          max by (site) (jvm_memory_pool_collection_used_bytes{job="mulberry", pool=~".*(Old|Tenured).*"}
             / on (instance) group_left jvm_memory_max_bytes{job="mulberry", area="heap"}) > 0.75
         for: 1m
         labels: {severity: critical}

@@ -20,6 +20,9 @@ and run in their order when it ends. After that the order *lacks allowance*, and
 The first version took only an order that outlived the first phase for overdue. A second independent tester (a model) cancelled and replaced an order every 200 ms, and 10 of 10 FOK orders of another firm
 expired behind it. The phase now counts from the firm's first unserved wait in the shard (`firmAtItsLimitThatReplacesItsOrdersDelaysNoOther`).
 
+That tester also showed a postponed order with a quota wait of 130 ms that paid a worse price, because it asked for quota only after its turn had come. A site now fetches what the queue lacks at the best price
+as soon as an order joins it (`postponedOrderWithAShortWaitGetsTheBestPrice`).
+
 **Cost.** A competing order can be queued for a few commits, or for up to 250 ms if the allowance comes from another site. An order in a shard without queues reads one more field.
 
 **What remains.** Postings and cancels are never postponed, so an order that waits matches the book as it is then. The first version of the differential test did not allow for that, and failed in two of six seeds.

@@ -3,11 +3,13 @@ package dev.mulberry.engine.order;
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
 import dev.mulberry.engine.allowance.exchange.AllowanceGate;
+import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.ledger.Postings;
 import dev.mulberry.engine.ledger.ShardState;
 import dev.mulberry.engine.matching.AllowanceQueues;
 import dev.mulberry.engine.matching.Order;
 import dev.mulberry.engine.matching.WaitingOrders;
+import dev.mulberry.engine.policy.QuotaRequester;
 
 /**
  * Keeps the priority of an order while its firm's allowance is on its way. The attempts that it would have preceded are
@@ -18,12 +20,15 @@ final class AllowancePriority {
     private final WaitingOrders orders;
     private final AllowanceQueues queues;
     private final AllowanceGate gate;
+    private final QuotaRequester requester;
+    private final Order wholeQueue = new Order();
 
-    AllowancePriority(ShardState state, WaitingOrders orders, AllowanceGate gate) {
+    AllowancePriority(ShardState state, WaitingOrders orders, AllowanceGate gate, QuotaRequester requester) {
         this.state = state;
         this.orders = orders;
         queues = orders.getAllowanceQueues();
         this.gate = gate;
+        this.requester = requester;
     }
 
     /** Returns whether an order that needs no more allowance may match now. {@code row} is NO_ROW for a new one. */
@@ -48,8 +53,20 @@ final class AllowancePriority {
     void postponeOrder(Order order, int row) {
         if (!queues.containsOrder(row)) {
             addToQueue(order, row);
+            prefetchQuota(order, row);
         }
         orders.setTimer(row, queues.getEndNanos(row));
+    }
+
+    /** The order's quota wait is running, so the site fetches meanwhile what the queue lacks at the best price. */
+    private void prefetchQuota(Order order, int row) {
+        orders.loadOrder(row, wholeQueue);
+        long bestRank = state.postings().findBestRank(order.getBook(), Postings.WEIGHT_OFFERED);
+        if (bestRank != Postings.NO_RANK && bestRank <= order.getLimitRank() && order.getQuotaWaitNanos() > 0) {
+            wholeQueue.setLimitRank(bestRank);
+            wholeQueue.setProgress(0, queues.getQuantity(order.getBook()), Event.FLAG_QUEUED);
+            requester.prefetchQuota(wholeQueue);
+        }
     }
 
     /** Follows each attempt that ends in a wait for allowance. */

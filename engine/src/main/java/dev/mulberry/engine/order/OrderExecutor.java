@@ -154,7 +154,7 @@ final class OrderExecutor {
         this.blockMatcher = blockMatcher;
         this.claims = claims;
         this.allowanceGate = allowanceGate;
-        allowancePriority = new AllowancePriority(state, orders, allowanceGate);
+        allowancePriority = new AllowancePriority(state, orders, allowanceGate, requester);
         reductions = new PendingReductions(state);
         pacer = new AccountPacer(state);
         evidence = new PriceEvidence(state, log);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Post;
+import dev.mulberry.client.model.Report;
 import dev.mulberry.client.session.MovePolicy;
 import dev.mulberry.node.risk.FirmPage;
 import dev.mulberry.node.risk.codec.AllowanceMessageDecoder;
@@ -290,6 +291,23 @@ class DailyLimitScenarioTest extends Scenario {
 
         assertThat(first.getFilledQuantity()).isEqualTo(1_500);
         assertThat(second.getFilledQuantity()).isZero();
+    }
+
+    @Test
+    void postponedOrderWithAShortWaitGetsTheBestPrice() {
+        setPolicy("policy", "forecast");
+        simulation.awaitOutcome(dealer.send(id -> Post.offer(id, getInstrument(), PRICE / 2, 3_000)));
+        SimulatedClient otherTrader = connectTrader("a");
+        runForMillis(300);
+
+        TrackedRequest<Order> limited =
+                simulation.awaitAnswer(traderA.send(id -> Order.buy(id, getInstrument(), PRICE / 2, 1_000)));
+        TrackedRequest<Order> postponed = simulation.awaitOutcome(otherTrader.send(
+                id -> Order.buy(id, getInstrument(), PRICE, 600).withQuotaWait(Duration.ofMillis(130))));
+
+        assertThat(awaitFilledQuantity(limited)).isEqualTo(1_000);
+        assertThat(postponed.getFilledQuantity()).isEqualTo(600);
+        assertThat(postponed.getReports()).filteredOn(Report::isFill).allMatch(fill -> fill.price() == PRICE / 2);
     }
 
     @Test

@@ -134,6 +134,11 @@ class LocalClusterTest {
             waitForMetric(threeSiteCluster, "a1", "mulberry_stranded_quantity");
 
             assertThat(readMetrics(threeSiteCluster, "a1")).contains(metricNames);
+            // With one core the node has the serial collector, whose old generation has another name.
+            String poolPattern =
+                    Files.readString(Path.of("../docs/alerts.yml")).replaceFirst("(?s).*pool=~\"([^\"]+)\".*", "$1");
+            assertThat(readMetrics(threeSiteCluster, "a1"))
+                    .containsPattern("jvm_memory_pool_collection_used_bytes\\{[^}]*pool=\"" + poolPattern + "\"");
         }
     }
 
