@@ -93,7 +93,7 @@ public final class ScopeEvictor {
             return lastWatermark < idleTimestamp || scopes.getCount() > withdrawals.getRetainedScopeCount();
         }
         return scopes.getAccountId(scope) != Withdrawals.ALL_ACCOUNTS
-                && !scopes.getRules5Scopes().mayCoverTimestamp(idleTimestamp)
+                && !scopes.hasRules5MassCancelsFrom(idleTimestamp)
                 && (lastWatermark < idleTimestamp
                         || applied.countSlots(scope) <= AppliedMassCancels.RETAINED_SLOTS_PER_SCOPE);
     }

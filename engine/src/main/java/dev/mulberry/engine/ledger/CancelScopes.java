@@ -54,6 +54,11 @@ public final class CancelScopes extends RequestRows {
         return rules5Scopes.mayCoverTimestamp(1);
     }
 
+    /** Likewise for a posting that is stamped at {@code timestamp} or later. */
+    public boolean hasRules5MassCancelsFrom(long timestamp) {
+        return rules5Scopes.mayCoverTimestamp(timestamp);
+    }
+
     public int findScope(int accountId, int instrumentId) {
         return findFirst(accountId, 0, instrumentId);
     }
