@@ -16,6 +16,7 @@
 - [An imported copy of an evicted mass cancel ran as a new one](cancels/evicted-mass-cancel-runs-again-on-import.md)
 - [Each mass cancel cancelled an evicted request at all sites again](cancels/evicted-target-is-withdrawn-repeatedly.md)
 - [A failover at a lagging site lost a cancel that was sent ahead](cancels/failover-drops-early-cancel.md)
+- [Finished mass cancels kept their rows, so an empty venue refused postings](cancels/finished-scopes-kept-their-rows.md)
 - [A site with a full disk filled an order 8 s after its mass cancel](cancels/full-disk-dropped-early-mass-cancel.md)
 - [After clocks were set back, other sites filled a cancelled posting](cancels/future-timestamps-block-cancels.md)
 - [A heal ended a dealer's book at the healthy site after nine mass cancels](cancels/heal-ends-book-after-nine-senders.md)
@@ -156,6 +157,7 @@
 
 ## fix
 
+- [Most of the audit's FIX requests tested nothing](fix/audit-fix-requests-test-nothing.md)
 - [A FIX book was older than the session's own report](fix/fix-book-older-than-report.md)
 - [A FIX cancel that named a refused replace left its order live](fix/fix-cancel-after-refused-replace.md)
 - [A cancel behind an open gap was dropped with its connection](fix/fix-cancel-behind-open-gap.md)
@@ -229,6 +231,7 @@
 - [A mass cancel that was accepted through the relay ran again](fix/relayed-mass-cancel-runs-again.md)
 - [A restored FIX gateway could place an order that had been rejected](fix/restore-resends-refused-order.md)
 - [A slow logon disabled cancel-on-disconnect for a client that kept failing](fix/slow-logon-disables-cancel-on-disconnect.md)
+- [A FIX test's crash could discard the replace that it needed to run](fix/stored-replace-test-raced-its-crash.md)
 
 ## links
 
@@ -249,8 +252,10 @@
 
 ## matching
 
+- [An all-or-none order missed its own site's quota](matching/all-or-none-order-missed-local-quota.md)
 - [A shard's backlog dropped allowance messages](matching/backlog-dropped-allowance-messages.md)
 - [A blocked posting expired the orders of a limited firm](matching/blocked-posting-expired-limited-order.md)
+- [Claims caused a transfer storm](matching/claims-caused-transfer-storm.md)
 - [A duplicated message withdrew a dealer's postings below its limit](matching/duplicated-sum-triggers-quote-protection.md)
 - [Emptied shards blocked other dealers](matching/emptied-shards.md)
 - [A queued order filled long after its quota wait](matching/fill-after-quota-wait.md)
@@ -263,16 +268,22 @@
 - [Quote protection counted old fills after an outage or with a bad clock](matching/old-fills-triggered-quote-protection.md)
 - [Just after a fence or a retirement, an order missed a better price](matching/order-misses-reclaimed-quota.md)
 - [An order was refused for the sake of a queued order with a lower limit](matching/order-refused-behind-lower-limit.md)
+- [An order traded through a pending reduction](matching/order-traded-through-reduction.md)
 - [An order was refused for another site's order that had already ended](matching/order-yields-to-ended-order.md)
 - [A refused order moved all of a firm's allowance to its site](matching/refused-order-drained-allowance.md)
 - [An order's remainder expired without its quota wait](matching/remainder-expired-without-waiting.md)
+- [Unfillable remainders turned off whole fills](matching/remainders-disabled-whole-fills.md)
 - [A replacement site withheld a firm's whole limit](matching/replacement-withheld-whole-limit.md)
+- [A resting order ignored a new posting](matching/resting-order-ignored-new-posting.md)
+- [Rival claims livelocked under a minimum fill quantity](matching/rival-claims-livelocked.md)
 - [A few small orders made the next block split](matching/small-orders-disable-whole-fills.md)
+- [Small orders starved a block](matching/small-orders-starved-a-block.md)
 - [An uncontended order got other fills than one central book gives](matching/uncontended-order-differs-from-central-book.md)
 - [Orders that could never trade kept quota at their site](matching/untradable-demand.md)
 - [Unfillable orders hid an older order from the granter](matching/withholding-behind-unfillable-orders.md)
 - [A site gave away the quota that its older order needed](matching/withholding-by-price.md)
 - [An order that could not fill withheld quota from a connected site](matching/withholding-for-stranded-quota.md)
+- [A younger order took an older one's quota](matching/younger-order-took-claimed-quota.md)
 
 ## nodes
 
@@ -287,6 +298,7 @@
 - [Every node of a site could be drained or removed](nodes/every-node-drained.md)
 - [A node with an expired certificate stayed ready](nodes/expired-certificate-stays-ready.md)
 - [Former members waited for ever, or formed a second group](nodes/former-members-form-second-group.md)
+- [The heap alert could not fire with one core, and the dashboard could hide a group without a leader](nodes/heap-alert-could-not-fire.md)
 - [A replacement site changed leaders throughout its import](nodes/history-backlog-moves-leader.md)
 - [A leader with a hung disk found no successor](nodes/hung-leader-without-a-successor.md)
 - [A node refused a key file with a byte order mark](nodes/key-with-byte-order-mark.md)
@@ -311,10 +323,12 @@
 
 - [A change on both sides of a cut ran again if its end came in a later batch](operator-changes/change-and-end-in-separate-batches.md)
 - [The list of changes kept the time of a wrong clock](operator-changes/change-time-of-wrong-clock.md)
+- [`mulberry changes` failed for good after a large load of counterparties](operator-changes/changes-exceeded-the-result-limit.md)
 - [The checker took a rolled-back site's close for one that the others already had](operator-changes/checker-counted-rolled-back-close.md)
 - [A close or disable spared orders from before clocks were set back](operator-changes/close-before-setback-is-noticed.md)
 - [A close or disable that is given without reference time can be misdated](operator-changes/close-without-reference-time.md)
 - [A firm filled twice its daily limit: after a restore, a first limit, or a new time zone](operator-changes/daily-limit-was-granted-twice.md)
+- [Dealers' changes stopped the rotation of a secret, and a resend grew the log](operator-changes/dealer-changes-stalled-definitions.md)
 - [A disabled operator kept its rights](operator-changes/disabled-operator.md)
 - [Events overtook the operator's changes that preceded them](operator-changes/events-overtake-operator-changes.md)
 - [A stalled shard filled after the scheduled close](operator-changes/fill-after-scheduled-close.md)
@@ -326,6 +340,7 @@
 - [A disable that ended during a cut cancelled nothing](operator-changes/missed-disable.md)
 - [A new leader's book showed a blocked dealer's postings](operator-changes/new-leader-shows-blocked-posting.md)
 - [A node that was behind denied that an account exists](operator-changes/node-that-is-behind-denies-a-name.md)
+- [One account's commands or drop copies left no room for another's](operator-changes/one-account-took-all-calls.md)
 - [An order ran after the scheduled close if its leader had been paused](operator-changes/order-precedes-due-halt.md)
 - [A posting from just before a disable filled at the heal](operator-changes/posting-just-before-missed-disable.md)
 - [A close on both sides of a cut ran again after a missed resume](operator-changes/repeated-close-after-missed-resume.md)

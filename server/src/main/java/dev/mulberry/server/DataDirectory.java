@@ -28,12 +28,14 @@ import java.util.SequencedMap;
  */
 final class DataDirectory implements Closeable {
     /** Raise it whenever an earlier release would misread a file, or ignore one that it must not. */
-    private static final String VERSION_PREFIX = "version=3 ";
+    private static final String VERSION_PREFIX = "version=4 ";
 
     /**
-     * Releases 0.1.0 to 0.5.0 wrote version 1, and 0.6.0 version 2. Each refuses a later one before it opens any data.
+     * Releases 0.1.0 to 0.5.0 wrote version 1, 0.6.0 version 2, and 0.7.0 version 3. Each refuses a later one before it
+     * opens any data.
      */
-    private static final List<String> ACCEPTED_VERSION_PREFIXES = List.of("version=1 ", "version=2 ", VERSION_PREFIX);
+    private static final List<String> ACCEPTED_VERSION_PREFIXES =
+            List.of("version=1 ", "version=2 ", "version=3 ", VERSION_PREFIX);
 
     private final FileChannel lockChannel;
 

@@ -36,7 +36,7 @@ class DataDirectoryTest {
         Files.move(directory.resolve("data/a1"), directory.resolve("data/a2"));
 
         assertThatThrownBy(() -> DataDirectory.lockDirectory(cluster, cluster.getNode("a2")))
-                .hasMessageContaining("belongs to 'version=3 node=a1");
+                .hasMessageContaining("belongs to 'version=4 node=a1");
     }
 
     @Test
@@ -53,14 +53,14 @@ class DataDirectoryTest {
 
     /** Releases up to 0.5.0 accept only version 1, and release 0.6.0 only versions 1 and 2. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
+    @ValueSource(ints = {1, 2, 3})
     void raisesTheVersionSoThatEarlierReleasesRefuseTheDirectory(int version) throws IOException {
         ClusterConfiguration cluster = TestClusters.createCluster(directory);
         Path file = createIdentityOfVersion(cluster, version);
         String previousIdentity = Files.readString(file);
 
         try (var _ = DataDirectory.lockDirectory(cluster, cluster.getNode("a1"))) {
-            assertThat(file).hasContent(previousIdentity.replace("version=" + version, "version=3"));
+            assertThat(file).hasContent(previousIdentity.replace("version=" + version, "version=4"));
         }
     }
 
@@ -81,7 +81,7 @@ class DataDirectoryTest {
         createIdentityOfVersion(cluster, 4);
 
         assertThatThrownBy(() -> DataDirectory.lockDirectory(cluster, cluster.getNode("a1")))
-                .hasMessageContainingAll("version=4", "version=3");
+                .hasMessageContainingAll("version=5", "version=4");
     }
 
     @Test
