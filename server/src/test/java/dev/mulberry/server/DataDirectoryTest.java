@@ -78,7 +78,7 @@ class DataDirectoryTest {
     @Test
     void refusesTheDirectoryOfALaterRelease() throws IOException {
         ClusterConfiguration cluster = TestClusters.createCluster(directory);
-        createIdentityOfVersion(cluster, 4);
+        createIdentityOfVersion(cluster, 5);
 
         assertThatThrownBy(() -> DataDirectory.lockDirectory(cluster, cluster.getNode("a1")))
                 .hasMessageContainingAll("version=5", "version=4");
