@@ -10,6 +10,14 @@
 
 Keeping the whole session open until its requests are answered would add failover, but reports would then follow a token that the application takes after `close()`.
 
-**Cost.** `MulberryClient.close` takes up to 5 s if requests are unanswered and the node hangs.
+**Cost.** `MulberryClient.close` takes up to 5 s if requests are unanswered and the node hangs. Other commands take as long as before. These are the medians of five alternate runs against three nodes
+with a small history, at a load average of 75; single runs varied by up to 1 s:
+
+| Command | 0.7.0, s | With the fix, s |
+|---|---|---|
+| `order` | 1.96 | 1.86 |
+| `order --request-id` | 2.46 | 2.36 |
+| `history export` | 2.10 | 2.18 |
+| `backup` | 2.24 | 2.33 |
 
 **Test.** `MulberryClientTest.theNodeGetsEveryRequestThatPrecedesAClose` and `CancelAdmissionTest.cancelOutsideTheRouteIsSentAlthoughALogoutFollowsAtOnce`.

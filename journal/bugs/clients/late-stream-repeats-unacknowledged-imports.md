@@ -8,7 +8,7 @@
 
 **Fix.** The gateway's own cursor at the logon is a second lower bound of the start. It needs no clock.
 
-**Open.** A gateway that has had no feed since it started has no cursor, and neither has one to which the session moves before its stream starts. Those still repeat such imports. Closing that needs a
+**Open.** A gateway whose feed was down when the site imported them has no such cursor, and neither has one to which the session moves before its stream starts. Those still repeat such imports (`lateStreamOmitsSuchAnImportThatItsGatewayHasNotSeen`, expected to fail). Closing that needs a
 logged time of arrival, which a site that cannot stamp does not have.
 
 **Cost.** None.

@@ -1,6 +1,7 @@
 package dev.mulberry.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.mulberry.client.model.PostingQuota;
 import dev.mulberry.client.model.Report;
@@ -13,6 +14,7 @@ import dev.mulberry.node.runtime.Address;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.raft.RaftGroup;
 import dev.mulberry.simulator.runtime.Fault;
+import dev.mulberry.simulator.runtime.Message;
 import dev.mulberry.simulator.runtime.SessionDriver;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import java.time.Duration;
@@ -21,6 +23,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A fill is stamped before its dealer logs on at site a, which commits that fill only after the logon. */
 class LateImportScenarioTest extends Scenario {
@@ -50,9 +54,7 @@ class LateImportScenarioTest extends Scenario {
         }
         runForMillis(2000);
 
-        Fault feedOutage = dropMessages(message -> startsLate
-                && message.getSchemaId() == FeedBatchDecoder.SCHEMA_ID
-                && Address.getSite(message.destination()) == 0);
+        Fault feedOutage = dropMessages(message -> startsLate && isFeedOfSiteA(message));
         SessionDriver session =
                 new SessionDriver(simulation.getCluster(), 0, "dealer-1", listener, ResumeToken.PRESENT);
         runForMillis(2100);
@@ -70,27 +72,16 @@ class LateImportScenarioTest extends Scenario {
 
     @Test
     void lateStreamOmitsAnEarlierImportThatItsSiteCouldNotAcknowledge() {
-        startCluster();
-        postOffer(connectDealer("b"), 900);
-        SimulatedClient remoteTrader = connectTrader("b");
-        simulation.getNodes("a").forEach(node -> node.getClock().setOffset(Duration.ofSeconds(2)));
-        runForMillis(3000);
-        assertThat(buyLocally(remoteTrader, 1)).isEqualTo(1);
-        runForMillis(5000);
-
-        Fault feedOutage = dropMessages(message ->
-                message.getSchemaId() == FeedBatchDecoder.SCHEMA_ID && Address.getSite(message.destination()) == 0);
-        new SessionDriver(simulation.getCluster(), 0, "dealer-1", listener, ResumeToken.PRESENT);
-        runForMillis(2100);
-        assertThat(buyLocally(remoteTrader, 2)).isEqualTo(2);
-        simulation.getNodes("a").forEach(node -> node.getClock().setOffset(Duration.ZERO));
-        feedOutage.heal();
-        runForMillis(5000);
-
-        assertThat(reports)
-                .filteredOn(report -> report.type() == ReportType.FILL)
-                .extracting(Report::quantity)
+        assertThat(startStreamAfterUnacknowledgedImport(/* gatewayHasImport= */ true))
                 .containsExactly(2L);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+    void lateStreamOmitsSuchAnImportThatItsGatewayHasNotSeen() {
+        List<Long> quantities = startStreamAfterUnacknowledgedImport(/* gatewayHasImport= */ false);
+
+        assertAll(() -> assertThat(quantities).containsExactly(2L));
     }
 
     @Test
@@ -126,5 +117,31 @@ class LateImportScenarioTest extends Scenario {
         assertThat(simulation.awaitResult(session.sendQuery(Queries.readQuota(getInstrument()))))
                 .extracting(PostingQuota::filled)
                 .containsExactly(3L);
+    }
+
+    /** Returns the quantities of the stream's fills. One of 1 precedes the logon, and one of 2 follows it. */
+    private List<Long> startStreamAfterUnacknowledgedImport(boolean gatewayHasImport) {
+        startCluster();
+        postOffer(connectDealer("b"), 900);
+        SimulatedClient remoteTrader = connectTrader("b");
+        simulation.getNodes("a").forEach(node -> node.getClock().setOffset(Duration.ofSeconds(2)));
+        runForMillis(3000);
+        Fault earlyOutage = dropMessages(message -> !gatewayHasImport && isFeedOfSiteA(message));
+        assertThat(buyLocally(remoteTrader, 1)).isEqualTo(1);
+        runForMillis(5000);
+
+        Fault feedOutage = dropMessages(LateImportScenarioTest::isFeedOfSiteA);
+        new SessionDriver(simulation.getCluster(), 0, "dealer-1", listener, ResumeToken.PRESENT);
+        runForMillis(2100);
+        assertThat(buyLocally(remoteTrader, 2)).isEqualTo(2);
+        simulation.getNodes("a").forEach(node -> node.getClock().setOffset(Duration.ZERO));
+        earlyOutage.heal();
+        feedOutage.heal();
+        runForMillis(5000);
+        return reports.stream().filter(Report::isFill).map(Report::quantity).toList();
+    }
+
+    private static boolean isFeedOfSiteA(Message message) {
+        return message.getSchemaId() == FeedBatchDecoder.SCHEMA_ID && Address.getSite(message.destination()) == 0;
     }
 }
