@@ -12,6 +12,8 @@ An independent tester (a model) found it in 0.7.0, without a fault. A dealer wit
 | Add later fills to the list | The list has no position, so it may contain them already |
 | Query each overtaken request again | One that has ended has no final status, and TotNumReports has been sent |
 
-**Cost.** The session's reports wait for its own query and list, which is until the query's timeout if a shard has no leader. Its requests, and other sessions, do not wait.
+A second tester (a model) found that the first version held a session's fills for 29.5 s while another shard had no leader. So a first query now runs without holding anything, and only its success is followed by the one that counts.
 
-**Test.** `VenueReportsTest.noStatusIsOlderThanAReportBeforeIt`. The case of the bust has no test.
+**Cost.** Two queries. The session's reports wait for the second and for the list, and about 3 s if a shard fails between the two. Its requests, and other sessions, do not wait.
+
+**Test.** `VenueReportsTest.noStatusIsOlderThanAReportBeforeIt`. The cases of the bust and of the failed shard have no test here.

@@ -13,9 +13,11 @@ import dev.mulberry.fix.message.RequestRefusal;
 import dev.mulberry.protocol.AccountRoles;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import quickfix.field.ExecType;
@@ -35,6 +37,9 @@ public final class AccountMassStatus {
     private static final String ONE_PARTY = "8";
 
     private static final long REQUEST_HEAP_BYTES = 128;
+
+    /** Bounds the wait of the reports if a shard fails just after the first query. */
+    private static final Duration MIN_HOLD_TIMEOUT = Duration.ofSeconds(3);
 
     private final Session venue;
     private final StepQueue querySteps;
@@ -64,24 +69,36 @@ public final class AccountMassStatus {
         querySteps.addTask(() -> queueAnswer(request), request.estimateHeapBytes(), PagedTask.of(() -> {}));
     }
 
-    /** Returns a future for the end of the answer. */
+    /**
+     * Returns a future for the end of the answer. A first query holds no report, and shows that every shard answers,
+     * and how fast.
+     */
     private CompletableFuture<Boolean> queueAnswer(InboundMessage request) {
         CompletableFuture<Boolean> answered = new CompletableFuture<>();
-        CompletableFuture<Boolean> started = new CompletableFuture<>();
-        CompletableFuture<OpenRequestList> list = started.thenCompose(_ -> createFilter(request))
-                .thenCompose(filter -> venue.getReports().listOpenRequests(filter));
-        reportSteps.addTask(
-                () -> {
-                    started.complete(true);
-                    return list;
-                },
-                0,
-                PagedTask.createLazily(() -> list.isCompletedExceptionally()
-                                ? PagedTask.of(
-                                        () -> rejectRequest(request, RequestRefusal.fromFailure(list.exceptionNow())))
-                                : reportRequests(request, list.join()))
-                        .andThen(PagedTask.of(() -> answered.complete(true))));
+        long startNanos = System.nanoTime();
+        var _ = queryList(request).whenComplete((_, failure) -> {
+            long timeoutNanos = MIN_HOLD_TIMEOUT.toNanos() + 2 * (System.nanoTime() - startNanos);
+            CompletableFuture<Boolean> started = new CompletableFuture<>();
+            CompletableFuture<OpenRequestList> list = failure != null
+                    ? CompletableFuture.failedFuture(failure)
+                    : started.thenCompose(_ -> queryList(request).orTimeout(timeoutNanos, TimeUnit.NANOSECONDS));
+            reportSteps.addTask(
+                    () -> {
+                        started.complete(true);
+                        return list;
+                    },
+                    0,
+                    PagedTask.createLazily(() -> list.isCompletedExceptionally()
+                                    ? PagedTask.of(() ->
+                                            rejectRequest(request, RequestRefusal.fromFailure(list.exceptionNow())))
+                                    : reportRequests(request, list.join()))
+                            .andThen(PagedTask.of(() -> answered.complete(true))));
+        });
         return answered;
+    }
+
+    private CompletableFuture<OpenRequestList> queryList(InboundMessage request) {
+        return createFilter(request).thenCompose(filter -> venue.getReports().listOpenRequests(filter));
     }
 
     private CompletableFuture<ReportFilter> createFilter(InboundMessage request) {
