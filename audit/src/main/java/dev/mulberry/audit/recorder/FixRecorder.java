@@ -26,7 +26,7 @@ public final class FixRecorder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FixRecorder.class);
     private static final Duration REQUEST_INTERVAL = Duration.ofMillis(10);
     private static final Duration INVALID_LOGON_INTERVAL = Duration.ofSeconds(2);
-    private static final int MAX_QUEUED_REQUEST_COUNT = 5;
+    private static final int MAX_QUEUED_REQUEST_COUNT = 20;
 
     private record Party(FixInitiator initiator, FixRequestGenerator generator) {}
 
@@ -84,9 +84,12 @@ public final class FixRecorder implements AutoCloseable {
         for (Party party : parties) {
             loadTasks.add(executor.submit(() -> {
                 int queuedCount = 0;
+                int answerCount = 0;
                 while (System.nanoTime() - deadlineNanos < 0) {
-                    // The gateway rejects what an engine queued while it was disconnected, so more would test nothing.
-                    queuedCount = party.initiator().isLoggedOn() ? 0 : queuedCount + 1;
+                    // The gateway rejects what it had not read before a restart, so a long queue would test nothing.
+                    int newAnswerCount = party.initiator().countAnswers();
+                    queuedCount = newAnswerCount == answerCount ? queuedCount + 1 : 0;
+                    answerCount = newAnswerCount;
                     if (queuedCount <= MAX_QUEUED_REQUEST_COUNT) {
                         party.initiator().sendRequest(party.generator().drawRequest());
                     }
