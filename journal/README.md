@@ -35,6 +35,7 @@ describes its own time. The [manual](../docs/README.md) describes today's produc
 | [May an order fill at a worse local price?](decisions/price-protection.md) | Within a bound; beyond it the order queues for the better price | Yes |
 | [How is a block posting split?](decisions/block-books.md) | A shard detects that its books trade blocks | Yes |
 | [How does a block get one fill at the best price?](decisions/whole-fills.md) | Its site claims the central book's fills, and every site sends its part | Yes |
+| [How do claims stay right beside other orders?](decisions/contended-claims.md) | They are tested against one central book under contention | Yes |
 | [How do 192 shards keep one daily value limit?](decisions/daily-value-limit.md) | Each fill spends its shard's allowance, which moves through one pool per firm and site | Yes |
 | [How much of a quiet posting stays in a share?](decisions/size-aware-parking.md) | A quarter where orders are large, and otherwise a tenth | Yes |
 | [Who checks tick and lot sizes?](decisions/instrument-rules.md) | Gateways refuse, and the engine moves quota in whole lots | Yes |

@@ -107,15 +107,23 @@ final class FinalVerification {
                 .flatMap(node -> node.getNode().getReplicaStatuses().getStorageFaults().stream())
                 .anyMatch(fault -> fault.kind() == StorageFault.Kind.HISTORY_MISSING);
         for (SimulatedNode node : simulation.getLiveNodes()) {
-            if (isHistoryMissing
-                    || (node.isRunning()
-                            && node.getNode()
-                                            .getContext()
-                                            .getCounters()
-                                            .getCounter("shipping_failed_history_reads")
-                                            .sum()
-                                    > 0)) {
+            if (node.isRunning()
+                    && node.getNode()
+                                    .getContext()
+                                    .getCounters()
+                                    .getCounter("shipping_failed_history_reads")
+                                    .sum()
+                            > 0) {
                 simulation.getCluster().getNodes().forEach(node::copyArchiveFrom);
+            } else if (isHistoryMissing) {
+                // What a live node holds, the node must fetch by itself.
+                for (SimulatedNode source : simulation.getCluster().getNodes()) {
+                    if (simulation.getLiveNodes().contains(source)) {
+                        node.copyArchiveBackupFrom(source);
+                    } else {
+                        node.copyArchiveFrom(source);
+                    }
+                }
             }
         }
     }

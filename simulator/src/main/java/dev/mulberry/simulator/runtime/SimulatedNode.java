@@ -95,8 +95,13 @@ public final class SimulatedNode {
 
     /** Adds all history files that {@code source} has ever archived to this node's archive. */
     public void copyArchiveFrom(SimulatedNode source) {
-        copyArchive(source.archiveBackup, disk);
+        copyArchiveBackupFrom(source);
         copyArchive(source.disk, disk);
+    }
+
+    /** Copies only the archives of the earlier disks of {@code source}. */
+    public void copyArchiveBackupFrom(SimulatedNode source) {
+        copyArchive(source.archiveBackup, disk);
     }
 
     public boolean isRunning() {
