@@ -25,7 +25,10 @@ final class WitnessRegistration {
     private boolean revoking;
     private long revocationNonce;
 
-    /** An operator has declared the witness lost, so the promise no longer restricts this replica. */
+    /**
+     * An operator has declared the witness lost, so the promise no longer restricts this replica. The registration ends
+     * when the witness answers or leaves the group.
+     */
     private boolean overridden;
 
     private long nextSendNanos;
@@ -149,6 +152,9 @@ final class WitnessRegistration {
      * Repeats the registration or its revocation, because either can be lost and a witness that restarts forgets it.
      */
     long poll() {
+        if (overridden && hasWitnessLeftGroup()) {
+            clearRegistration();
+        }
         if (witnessId == NO_NODE) {
             return RaftGroup.NO_DEADLINE;
         }
@@ -180,6 +186,11 @@ final class WitnessRegistration {
 
     private boolean canRegister() {
         return witnessId == NO_NODE && isOneOfThreeVoters() && state.recovery.isRecovered();
+    }
+
+    private boolean hasWitnessLeftGroup() {
+        return state.log.isConfigurationCommitted()
+                && !state.log.getConfiguration().isMember(witnessId);
     }
 
     private boolean hasRegisteredVoters() {

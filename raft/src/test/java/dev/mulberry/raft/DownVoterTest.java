@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
@@ -67,6 +68,28 @@ class DownVoterTest {
         assertAll(
                 () -> assertThat(getNode(2).getStatus().awaitedNodeIds()).isEmpty(),
                 () -> assertThat(cluster.findLeader()).isPresent());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void survivorRegistersAgainAfterAnAttestationAndTheRemovalOfItsWitness(int leaderId) {
+        cluster.runForMillis(1000);
+        getNode(3).kill();
+        cluster.runForMillis(3000);
+        assertThat(getNode(2).group.getWitnessId()).isEqualTo(1);
+        getNode(1).kill();
+        getNode(3).start();
+        cluster.runForMillis(3000);
+        getNode(3).group.attestDisk();
+        cluster.commitCommand();
+        if (cluster.awaitLeader().nodeId != leaderId) {
+            cluster.transferLeadership(leaderId);
+        }
+        cluster.replaceVoter(1, 4);
+        cluster.runForMillis(3000);
+        getNode(4).kill();
+
+        assertRecoversAfterCrash(2);
     }
 
     @Test
