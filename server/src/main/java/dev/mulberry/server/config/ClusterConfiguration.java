@@ -27,7 +27,14 @@ public record ClusterConfiguration(
      * @throws ConfigurationException if it is missing or invalid
      */
     public static ClusterConfiguration read(Path file) {
-        return ConfigurationReader.readCluster(file.toAbsolutePath().normalize());
+        return ConfigurationReader.readCluster(file.toAbsolutePath().normalize(), /* ignoresUnknownKeys= */ false);
+    }
+
+    /**
+     * Like {@link #read}, for a copy that an earlier release has validated, and whose keys this one may have removed.
+     */
+    public static ClusterConfiguration readEarlierCopy(Path file) {
+        return ConfigurationReader.readCluster(file.toAbsolutePath().normalize(), /* ignoresUnknownKeys= */ true);
     }
 
     /** Throws unless this file differs from the {@code existing} cluster's in its nodes alone. */

@@ -32,8 +32,8 @@ final class ConfigurationReader {
 
     private ConfigurationReader() {}
 
-    static ClusterConfiguration readCluster(Path file) {
-        Section root = parseFile(file);
+    static ClusterConfiguration readCluster(Path file, boolean ignoresUnknownKeys) {
+        Section root = ignoresUnknownKeys ? parseFile(file).withUnknownKeysIgnored() : parseFile(file);
         Section cluster = root.getSection("cluster");
         Section defaults = root.getSection("defaults");
         Section nodeTables = root.getSection("nodes");

@@ -21,22 +21,34 @@ final class Section {
     private final String keyPrefix;
     private final TomlTable table;
     private final @Nullable Section defaults;
+    private final boolean ignoresUnknownKeys;
     private final SortedSet<String> knownKeys = new TreeSet<>();
 
     Section(String fileName, TomlTable table) {
-        this(fileName, "", table, null);
+        this(fileName, "", table, null, false);
     }
 
-    private Section(String fileName, String keyPrefix, TomlTable table, @Nullable Section defaults) {
+    private Section(
+            String fileName,
+            String keyPrefix,
+            TomlTable table,
+            @Nullable Section defaults,
+            boolean ignoresUnknownKeys) {
         this.fileName = fileName;
         this.keyPrefix = keyPrefix;
         this.table = table;
         this.defaults = defaults;
+        this.ignoresUnknownKeys = ignoresUnknownKeys;
+    }
+
+    /** Returns a view of this table in which, as in its subtables, {@link #rejectUnknownKeys} rejects nothing. */
+    Section withUnknownKeysIgnored() {
+        return new Section(fileName, keyPrefix, table, defaults, true);
     }
 
     /** Returns a view of this table that takes missing keys from {@code newDefaults}. */
     Section withDefaults(Section newDefaults) {
-        return new Section(fileName, keyPrefix, table, newDefaults);
+        return new Section(fileName, keyPrefix, table, newDefaults, ignoresUnknownKeys);
     }
 
     Set<String> getKeys() {
@@ -46,7 +58,8 @@ final class Section {
     /** Returns the table under {@code key}, or an empty one. */
     Section getSection(String key) {
         TomlTable value = findValue(key, TomlTable.class, "a table, written [" + keyPrefix + key + "]");
-        return new Section(fileName, keyPrefix + key + ".", value == null ? Toml.parse("") : value, null);
+        return new Section(
+                fileName, keyPrefix + key + ".", value == null ? Toml.parse("") : value, null, ignoresUnknownKeys);
     }
 
     int getInt(String key, int defaultValue, int minimum, int maximum) {
@@ -114,7 +127,7 @@ final class Section {
     /** Call after reading every key. */
     void rejectUnknownKeys() {
         for (String key : getKeys()) {
-            if (!knownKeys.contains(key)) {
+            if (!ignoresUnknownKeys && !knownKeys.contains(key)) {
                 throw createError(key, "is not a known key; the known keys are " + String.join(", ", knownKeys));
             }
         }

@@ -36,7 +36,7 @@ public final class DeploymentFiles {
         ClusterConfiguration requested = ClusterConfiguration.read(clusterFile);
         requireNtpServersIfNew(requested, outputDirectory);
         Path file = DurableFiles.createDirectories(outputDirectory).resolve(ClusterConfiguration.FILE_NAME);
-        ClusterConfiguration previous = Files.exists(file) ? ClusterConfiguration.read(file) : requested;
+        ClusterConfiguration previous = Files.exists(file) ? ClusterConfiguration.readEarlierCopy(file) : requested;
         List<ClusterConfiguration> earlierRuns = Files.exists(file) ? readEarlierRuns(previous) : List.of();
         earlierRuns.forEach(earlier -> requested.requireSameShape(earlier.topology()));
         for (NodeConfiguration node : requested.nodes()) {
@@ -118,7 +118,7 @@ public final class DeploymentFiles {
                         output.nodes().stream()
                                 .map(node -> getNodeDirectory(output, node).resolve(ClusterConfiguration.FILE_NAME))
                                 .filter(Files::exists)
-                                .map(ClusterConfiguration::read))
+                                .map(ClusterConfiguration::readEarlierCopy))
                 .toList();
     }
 

@@ -62,6 +62,22 @@ class DeploymentFilesTest {
     }
 
     @Test
+    void replacesCopiesOfAnEarlierReleaseThatHaveARemovedKey() throws IOException {
+        String currentText = Files.readString(clusterFile);
+        String earlierText = currentText.replace("[nodes.a1]", "[nodes.a1]\nbackground_apply = true");
+        List<Path> copies = List.of(output.resolve("cluster.toml"), output.resolve("nodes/a2/cluster.toml"));
+        for (Path copy : copies) {
+            Files.writeString(copy, earlierText);
+        }
+        assertThatThrownBy(() -> DeploymentFiles.writeFiles(copies.getFirst(), output))
+                .hasMessageContaining("background_apply is not a known key");
+
+        DeploymentFiles.writeFiles(clusterFile, output);
+
+        assertThat(copies).allSatisfy(copy -> assertThat(copy).hasContent(currentText));
+    }
+
+    @Test
     void letsOnlyTheOwnerReadSecrets() throws IOException {
         for (String name : List.of("ca.key", "operator.secret", "a1.key", "nodes/a1/a1.key")) {
             assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(output.resolve(name))))
