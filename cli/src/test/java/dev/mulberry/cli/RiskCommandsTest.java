@@ -29,6 +29,10 @@ class RiskCommandsTest extends SmallClusterFixture {
                 .contains("PRICE_OUT_OF_BAND", "band of 97.0125 to 101.9875");
         assertThat(readOutputAs("bank", "post BANDED --side sell --price 100 --quantity 5000001"))
                 .contains("ORDER_VALUE_LIMIT", "value 5000001 (quantity 5000001 at 100 percent)");
+        assertThat(readOutputAs("fund", "order BANDED --side buy --price 9.95 --quantity 1000 --request-id 1"))
+                .contains("PRICE_OUT_OF_BAND", "band of 97.0125 to 101.9875");
+        assertThat(readOutputAs("fund", "order BANDED --side buy --price 100 --quantity 5000001 --request-id 2"))
+                .contains("ORDER_VALUE_LIMIT", "value 5000001 (quantity 5000001 at 100 percent)");
 
         commands.runSuccessfully("instruments load " + writeFile("symbol,reference_price\nBANDED,10\n"));
 

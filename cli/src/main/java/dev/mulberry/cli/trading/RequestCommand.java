@@ -260,12 +260,19 @@ abstract class RequestCommand extends SessionCommand {
             return "the instrument is delisted; ";
         }
         InstrumentRules.Violation violation = switch (rejection.request()) {
-            case Order order -> details.rules().findViolation(order.price(), order.quantity());
-            case Post post -> details.rules().findViolation(post.price(), post.quantity());
-            case Amend amend -> details.rules().findViolation(amend.price(), amend.quantity());
+            case Order order -> findViolation(details, order.price(), order.quantity());
+            case Post post -> findViolation(details, post.price(), post.quantity());
+            case Amend amend -> findViolation(details, amend.price(), amend.quantity());
             default -> null;
         };
         return violation != null && violation.reason() == rejection.reason() ? violation.detail() + "; " : "";
+    }
+
+    /** Checks the rules in the same order as the gateway. */
+    private static InstrumentRules.@Nullable Violation findViolation(
+            InstrumentDetails details, long price, long quantity) {
+        InstrumentRules.Violation violation = details.rules().findViolation(price, quantity);
+        return violation != null ? violation : details.riskRules().findViolation(price, quantity);
     }
 
     /** Reads from history what the target did, if {@code reports} end with a final cancel that does not say. */
