@@ -41,7 +41,7 @@ final class BustRead {
     void start() {
         long index = LogPosition.getIndex(fillPosition);
         if (step.shard().getNodeContext().getSiteState().getSiteRulesVersion() < Busts.FIRST_RULES_VERSION) {
-            step.sendRejection(queryId, Reason.UNSUPPORTED_VERSION, "a bust needs every node upgraded from 0.6.0");
+            step.sendVersionRejection(queryId, "a bust needs every node upgraded from 0.6.0");
         } else if (index == 0
                 || index > history.getLog(fillOrigin).getLastIndex()
                 || history.getPosition(fillOrigin, index) != fillPosition) {

@@ -12,7 +12,6 @@ import dev.mulberry.protocol.OpenRequestPageEncoder;
 import dev.mulberry.protocol.OpenRequestQueryDecoder;
 import dev.mulberry.protocol.OperatorCancelDecoder;
 import dev.mulberry.protocol.Protocol;
-import dev.mulberry.protocol.Reason;
 import java.util.List;
 import org.agrona.collections.IntHashSet;
 
@@ -78,9 +77,8 @@ final class OpenRequestRead {
             return;
         }
         if (shard.getNodeContext().getSiteState().getSiteRulesVersion() < OperatorCancels.FIRST_RULES_VERSION) {
-            step.sendRejection(
+            step.sendVersionRejection(
                     cancel.queryId(),
-                    Reason.UNSUPPORTED_VERSION,
                     "an operator's cancel needs every node upgraded from 0.6.0; disable the account instead");
             return;
         }

@@ -66,6 +66,15 @@ record QueryStep(
         sendLast(frames);
     }
 
+    /** Refuses a query that needs a newer rules version than this node knows to be in force. */
+    void sendVersionRejection(long queryId, String detail) {
+        if (shard.getNodeContext().getSiteState().isRulesVersionKnown()) {
+            sendRejection(queryId, Reason.UNSUPPORTED_VERSION, detail);
+        } else {
+            sendRejection(queryId, Reason.UNAVAILABLE, "this site is new, and has not yet learned the rules version");
+        }
+    }
+
     void sendReadFailure(long queryId, Reason failure) {
         String cause = failure == Reason.HISTORY_EXPIRED ? "has been archived" : "is being repaired";
         sendRejection(queryId, failure, "that part of the history of shard " + getShardId() + " " + cause);

@@ -3,13 +3,17 @@ package dev.mulberry.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.client.model.Amend;
+import dev.mulberry.client.model.EventId;
+import dev.mulberry.client.model.MulberryException;
 import dev.mulberry.client.model.Post;
+import dev.mulberry.client.session.RecordQueries;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.simulator.check.TrackedRequest;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
 import dev.mulberry.simulator.workload.SimulatedClient;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** What a replacement site answers when it starts, and what it does not inherit. */
@@ -55,6 +59,27 @@ class ReplacementStartScenarioTest extends Scenario {
         runForMillis(5000);
 
         assertThat(simulation.getNodes("c")).noneMatch(node -> node.getNode().isReady());
+    }
+
+    @Test
+    void bustAtAReplacementWaitsUntilTheRulesVersionIsKnown() {
+        startCluster();
+        postOffer(connectDealer("a"), 900);
+        EventId nonFillId = listEvents("a").getLast().id();
+        retireAndJoinSiteC();
+        Fault cut = dropMessages(Links.around("c"));
+        simulation.replaceSite("c");
+        runForMillis(3000);
+
+        CompletableFuture<Reason> refusal = simulation
+                .getOperator("c")
+                .sendQuery(RecordQueries.bustFill(nonFillId, "test"))
+                .handle((_, failure) -> ((MulberryException) failure).getReason());
+        runForMillis(2000);
+
+        assertThat(refusal).isNotDone();
+        cut.heal();
+        assertThat(simulation.awaitResult(refusal)).isEqualTo(Reason.UNKNOWN_TARGET);
     }
 
     @Test
