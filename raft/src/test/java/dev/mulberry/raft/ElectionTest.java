@@ -1,12 +1,15 @@
 package dev.mulberry.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.mulberry.raft.RaftStatus.RoleName;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Durations are virtual, with a one-way delay of 0.1 ms and syncs of up to 0.5 ms. */
 class ElectionTest {
@@ -117,6 +120,33 @@ class ElectionTest {
 
         assertThat(cluster.measureMillis(() -> cluster.transferLeadership(2))).isLessThanOrEqualTo(4);
         assertThat(cluster.getNode(1).commands).contains(commandId);
+    }
+
+    /** See journal/bugs/nodes/saturated-leader-keeps-leaderships.md. */
+    @Test
+    @ExpectedToFail(
+            value = "a transfer times out unless the leader applies its whole log within two heartbeat intervals",
+            withExceptions = MultipleFailuresError.class)
+    void leaderWithAConstantApplyBacklogTransfersItsLeadership() {
+        TestNode leader = cluster.getNode(1);
+        leader.applyPaused = true;
+
+        // The leader applies only every 300 ms, and has a new command at the start of each attempt.
+        for (int attempt = 0; attempt < 10 && leader.isServingLeader(); attempt++) {
+            cluster.propose(leader);
+            cluster.runForMillis(1);
+            assertThat(leader.group.transferLeadership(2)).isTrue();
+            cluster.propose(leader);
+            cluster.runForMillis(300);
+            leader.schedule(0, () -> {
+                var _ = leader.group.applyEntries(Integer.MAX_VALUE);
+            });
+            cluster.runForMillis(10);
+        }
+        leader.applyPaused = false;
+
+        int leaderId = cluster.awaitLeader().nodeId;
+        assertAll(() -> assertThat(leaderId).isEqualTo(2));
     }
 
     @Test

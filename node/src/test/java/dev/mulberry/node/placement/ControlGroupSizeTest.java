@@ -1,11 +1,15 @@
 package dev.mulberry.node.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class ControlGroupSizeTest {
     @ParameterizedTest
@@ -50,6 +54,24 @@ class ControlGroupSizeTest {
         site.setState(3, NodeState.ACTIVE);
         site.runForSeconds(200);
         assertThat(getVoters(site)).containsExactlyInAnyOrder(2, 3, 4, 5, 6);
+    }
+
+    /** See journal/bugs/nodes/listed-node-leaves-four-control-voters.md. */
+    @Test
+    @ExpectedToFail(
+            value = "the group grows toward five voters although the fifth node has never answered",
+            withExceptions = MultipleFailuresError.class)
+    void groupSurvivesAZoneLossWhileAListedFifthNodeIsNotInstalled() {
+        ModelSite site = new ModelSite("xyzx", 3);
+        site.runForSeconds(100);
+        assertThat(site.surveySite().zones().findCriticalZone(getVoters(site))).isEmpty();
+
+        site.stoppedNodeIds.add(5);
+        site.setZones("xyzxy");
+        site.runForSeconds(100);
+
+        Optional<String> criticalZone = site.surveySite().zones().findCriticalZone(getVoters(site));
+        assertAll(() -> assertThat(criticalZone).isEmpty());
     }
 
     @Test
