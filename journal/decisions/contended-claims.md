@@ -71,6 +71,19 @@ one block amid small orders look congested, and failed 14 of 6,000 seeds.
 
 ## Cost
 
+Each cell is version 6, then version 7. `lists` and `blocks` ran 60 s at 2,000 orders/s, and the others 10 s at 150,000.
+
+| Workload | Local fills % | Refused % | Fills per order | Queued order, p99 ms | Transfers per 1,000 orders |
+|---|---|---|---|---|---|
+| `lists` | 44.20, 44.18 | 0.00, 0.00 | 1.000, 1.001 | 79, 79 | 3,050, 2,673 |
+| `blocks` | 29.38, 29.38 | 1.20, 1.19 | 1.001, 1.001 | 115, **157** | 2,249, 2,456 |
+| `open` | 99.02, 99.06 | 0.06, 0.05 | 1.075, 1.077 | 189, 157 | 19.1, 19.9 |
+| `scarce` | 98.31, 98.31 | 0.19, 0.17 | 1.076, 1.078 | 205, 157 | 23.9, 24.5 |
+
+**The engine's CPU on `open` may have risen by a few percent.** `CommandLogBenchmark` replayed 4 s on an overloaded host. With both builds sharing one CPU, the third round took 3%, 11% and 8% longer in three pairs.
+In one pair of 22 rounds on two CPUs, the medians were 1,621 and 1,566 ns a request, and rounds varied by a factor of two. There, new orders took 6.8% and 7.8% of the samples. Counting outgoing releases took 0.7%,
+and was then trimmed without a new measurement.
+
 The p99 of `blocks` rose by half a round trip or more. Two changes can cause that, and they were not measured separately: a second transfer in one slot is deferred, and an order that yields
 repeats its claim while the earlier ones may still fail.
 

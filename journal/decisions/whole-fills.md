@@ -1,5 +1,7 @@
 # Whole fills, and the minimum fill quantity
 
+This describes rules version 6. [Claims in a contended book](contended-claims.md) has what version 7 changed.
+
 ## Problem
 
 With 5,000,000 offered at 100 and as many at 100.04, a buy of 1,000,000 on an idle cluster filled 499,999 at 100, 499,999 at 100.04, and a

@@ -14,6 +14,8 @@ broke two rules of the audit: no fill passes over a share of its site, and no or
 
 **What remains.** That last attempt can take from an older order with a longer wait, if that one's quota has not arrived by then.
 
+An order that has only waited for allowance now has its first match as a new order, with its own age. `AllowanceWaitScenarioTest` shows that.
+
 **Cost.** A resting order can wait for a peer's acknowledgement, which comes within a shipping tick of the longest round trip. The rest is in [the decision](../../decisions/contended-claims.md).
 
 **Tests.** `ContendedClaimTest` has one for each case, from `youngerOrderWithAWiderLimitLeavesTheClaimedPosting` on; also `CentralBookPropertyTest`.

@@ -122,7 +122,7 @@ public final class Reserves {
         moves.set(move, MOVE_POSTING, posting);
         moves.set(move, MOVE_RECIPIENT, recipient);
         moves.set(move, MOVE_QUANTITY, quantity);
-        countOutgoingRelease(custodian, move, 1);
+        countOutgoingRelease(custodian, posting, recipient, quantity);
         chooseIfFenceIsImpossible(custodian);
     }
 
@@ -182,16 +182,17 @@ public final class Reserves {
         outgoingReleases.clear();
         RowQueue moves = undecidedMoves[localSite];
         for (int move = moves.getHead(); move != NO_ROW; move = moves.getNext(move)) {
-            countOutgoingRelease(localSite, move, 1);
+            countOutgoingRelease(
+                    localSite,
+                    moves.getInt(move, MOVE_POSTING),
+                    moves.getInt(move, MOVE_RECIPIENT),
+                    moves.get(move, MOVE_QUANTITY));
         }
     }
 
-    private void countOutgoingRelease(int custodian, int move, int sign) {
-        RowQueue moves = undecidedMoves[custodian];
-        int recipient = moves.getInt(move, MOVE_RECIPIENT);
-        if (custodian == localSite && recipient != localSite && recipient != TO_RESERVE) {
-            outgoingReleases.addAndGet(
-                    moves.get(move, MOVE_POSTING) * MAX_SITE_COUNT + recipient, sign * moves.get(move, MOVE_QUANTITY));
+    private void countOutgoingRelease(int custodian, int posting, int recipient, long change) {
+        if (custodian == localSite && recipient != localSite && recipient != TO_RESERVE && posting != NO_ROW) {
+            outgoingReleases.addAndGet((long) posting * MAX_SITE_COUNT + recipient, change);
         }
     }
 
@@ -236,10 +237,11 @@ public final class Reserves {
                 move != NO_ROW && moves.get(move, MOVE_INDEX) <= lastIndex;
                 move = moves.getHead()) {
             int posting = moves.getInt(move, MOVE_POSTING);
-            countOutgoingRelease(custodian, move, -1);
             if (posting != NO_ROW) {
-                escrow.decideReserveMove(
-                        posting, custodian, moves.getInt(move, MOVE_RECIPIENT), moves.get(move, MOVE_QUANTITY), chosen);
+                int recipient = moves.getInt(move, MOVE_RECIPIENT);
+                long quantity = moves.get(move, MOVE_QUANTITY);
+                countOutgoingRelease(custodian, posting, recipient, -quantity);
+                escrow.decideReserveMove(posting, custodian, recipient, quantity, chosen);
             } else if (chosen) {
                 beginNextEpoch(custodian);
             }
