@@ -9,7 +9,6 @@ import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
-import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
 import java.util.ArrayList;
 import java.util.List;
@@ -350,17 +349,7 @@ class ContendedClaimTest extends ThreeSiteFixture {
 
     private long sendOrder(
             TestSite site, TimeInForce timeInForce, long limit, long quantity, long minQuantity, int waitMillis) {
-        site.commit(site.commands.writeOrder(
-                TRADER,
-                ++lastId,
-                INSTRUMENT,
-                Side.BUY,
-                timeInForce,
-                limit,
-                quantity,
-                minQuantity,
-                waitMillis,
-                protectionBps));
+        site.buy(++lastId, timeInForce, limit, quantity, minQuantity, waitMillis, protectionBps);
         return lastId;
     }
 

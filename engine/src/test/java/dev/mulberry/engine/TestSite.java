@@ -211,6 +211,18 @@ final class TestSite implements EngineListener {
                 Protocol.DEFAULT_QUOTA_WAIT_MILLIS));
     }
 
+    void buy(
+            long requestId,
+            TimeInForce timeInForce,
+            long limit,
+            long quantity,
+            long minQuantity,
+            int waitMillis,
+            int bps) {
+        commit(commands.writeOrder(
+                TRADER, requestId, INSTRUMENT, Side.BUY, timeInForce, limit, quantity, minQuantity, waitMillis, bps));
+    }
+
     /** Sends an IOC order that never waits, and returns the quantity that it filled. */
     long buyLocally(long requestId, long quantity) {
         commit(commands.writeOrder(TRADER, requestId, INSTRUMENT, Side.BUY, TimeInForce.IOC, PRICE, quantity, 0, 0));

@@ -270,17 +270,7 @@ class WholeFillTest extends ThreeSiteFixture {
     }
 
     private long sendOrder(TestSite site, TimeInForce timeInForce, long limit, long quantity, int bps) {
-        site.commit(site.commands.writeOrder(
-                TRADER,
-                ++lastId,
-                INSTRUMENT,
-                Side.BUY,
-                timeInForce,
-                limit,
-                quantity,
-                0,
-                Protocol.DEFAULT_QUOTA_WAIT_MILLIS,
-                bps));
+        site.buy(++lastId, timeInForce, limit, quantity, 0, Protocol.DEFAULT_QUOTA_WAIT_MILLIS, bps);
         return lastId;
     }
 
