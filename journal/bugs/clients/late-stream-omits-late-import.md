@@ -29,7 +29,7 @@ token delivers it exactly once. The scenario was an expected failure, and now ch
 
 ## Proof that no stream without a token is exact
 
-This is for review. The claim is that no rule for the start of a stream has all three of these properties:
+An independent review (a model) accepted this argument. It assumes that the old leader is also cut off from the client and the other sites, and that the logon must complete during the outage. The claim is that no rule for the start of a stream has all three of these properties:
 
 1. It delivers each event that the site commits after the logon.
 2. It delivers no event that the site reported more than a fixed time before the logon.

@@ -13,6 +13,9 @@ account, and in the other it is not. A new report *r* follows *e* causally, beca
    A dealer could, for example, be told a posting's final total before a fill that the total includes.
 3. So *r* must wait for a message from a site that has *e*. While none can answer, no implementation can send it.
 
+An independent review (a model) accepted this for an account that has an event in the missing range. **For an account that missed nothing the wait is open:** it follows from today's snapshot format, and
+the first option below would end it. `SiteFromSnapshotScenarioTest.resumedSessionThatMissedNoReportWaitsForNoHistory` is expected to fail.
+
 ## The bug
 
 Sessions with a similar lag share one replay page, which starts at the oldest of their tokens. One token among the missing events therefore held up every session of its group,

@@ -56,8 +56,10 @@ public final class RangeSelector {
 
     /** Returns whether retention has archived the first events of {@code shard}. */
     public static boolean hasArchivedEvents(DigestReader digests, int shard) {
-        return readDigestUnless(Reason.HISTORY_EXPIRED, digests.getDigest(shard, FIRST_TIMESTAMP))
-                .isEmpty();
+        // Only stable events are archived, and a digest needs a frontier.
+        return digests.getDigest(shard, FRONTIER).join().throughTimestamp() >= FIRST_TIMESTAMP
+                && readDigestUnless(Reason.HISTORY_EXPIRED, digests.getDigest(shard, FIRST_TIMESTAMP))
+                        .isEmpty();
     }
 
     /**

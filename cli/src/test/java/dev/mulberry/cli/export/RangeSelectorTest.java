@@ -58,6 +58,15 @@ class RangeSelectorTest {
                 .isEqualTo(STALLED_FRONTIER);
     }
 
+    @Test
+    void shardWithoutAFrontierHasNoArchivedEvents() {
+        RangeSelector.DigestReader digests = (shard, throughTimestamp) -> throughTimestamp > 0
+                ? CompletableFuture.failedFuture(new MulberryException(Reason.NOT_CAUGHT_UP, ""))
+                : CompletableFuture.completedFuture(new HistoryDigest(shard, 0, Cursor.START, 0, END));
+
+        assertThat(RangeSelector.hasArchivedEvents(digests, 0)).isFalse();
+    }
+
     private RangeSelector createSelector(Duration timeout) {
         HistoryPage.Event event = new HistoryPage.Event(new EventId(0, 0, 1), EVENT_TIMESTAMP, eventType, "{}");
         HistoryPage page = new HistoryPage(List.of(event), END, STALLED_FRONTIER, true);

@@ -1,6 +1,7 @@
 package dev.mulberry.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.mulberry.client.model.HistoryQuery;
 import dev.mulberry.client.model.Order;
@@ -25,6 +26,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A replacement site starts from a survivor's snapshot, trades, and fetches the history afterwards. */
 class SiteFromSnapshotScenarioTest extends Scenario {
@@ -196,6 +199,28 @@ class SiteFromSnapshotScenarioTest extends Scenario {
         assertThat(buy(trader, 1)).isEqualTo(1);
         assertThat(awaitLeader("c").getShard(0).getHistory().getLog(0).isInGap(2000))
                 .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a snapshot does not say that an account has no event after its token",
+            withExceptions = MultipleFailuresError.class)
+    void resumedSessionThatMissedNoReportWaitsForNoHistory() {
+        retireSiteAfterTrading(400);
+        SimulatedClient trader = connectTrader("a");
+        assertThat(buy(trader, 1)).isEqualTo(1);
+        Fault missingHistory = dropMessages(Message::isHistoryPage);
+        trader.moveToSite("c", MovePolicy.REQUIRE_SEEN_HISTORY);
+        fillOrders(connectTrader("a"), 10);
+        joinSite();
+
+        TrackedRequest<Order> order = trader.buy(1);
+        runForMillis(5000);
+        long filledQuantity = order.getFilledQuantity();
+        missingHistory.heal();
+
+        assertThat(awaitFilledQuantity(order)).isEqualTo(1);
+        assertAll(() -> assertThat(filledQuantity).isEqualTo(1));
     }
 
     private void retireSiteAfterTrading(int burstCount) {
