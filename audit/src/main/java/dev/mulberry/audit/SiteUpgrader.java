@@ -1,9 +1,7 @@
 package dev.mulberry.audit;
 
-import dev.mulberry.audit.record.CommandResult;
 import dev.mulberry.audit.record.Incidents.SiteUpgrade;
 import dev.mulberry.audit.record.Observation;
-import dev.mulberry.audit.recorder.CommandRunner;
 import dev.mulberry.audit.recorder.Recorder;
 import dev.mulberry.client.Administration;
 import dev.mulberry.client.MulberryClient;
@@ -57,17 +55,6 @@ record SiteUpgrader(LocalCluster cluster, Recorder recorder) {
         nodes.forEach(node -> cluster.applyFault(new Fault(Fault.Kind.KILL, node.getName())));
         recorder.getIncidents().siteUpgrades().add(new SiteUpgrade(site, Observation.readWallNanos()));
         nodes.forEach(node -> cluster.applyFault(new Fault(Fault.Kind.RESTART, node.getName())));
-        waitUntil(
-                "site " + siteName + " asks for an attestation",
-                () -> nodes.stream()
-                        .allMatch(node -> Readiness.queryNode(node.addresses())
-                                .description()
-                                .contains("site attest")));
-        CommandResult attestation = CommandRunner.runCommand(
-                List.of("site", "attest", siteName, "--config=" + cluster.getConfigurationFile()));
-        if (!attestation.hasSucceeded()) {
-            throw new IllegalStateException("the attestation failed: " + attestation);
-        }
         waitUntil(
                 "site " + siteName + " is ready",
                 () -> nodes.stream()
