@@ -28,7 +28,8 @@ A second tester broke the first version. A site that missed both a removal and t
 takes the word only of a shard that knows the latest. A change of zone that began no day also erased the previous day's count, which a second change then needed. The fills that release 0.7.0 made without a limit are in no count.
 
 **Test.** `DailyLimitScenarioTest`. The simulator's checker now takes the limit, the zone and the date from the operator's changes and the fill's timestamp, and sums the fills from before a limit too. Half of
-the seeds with limits set the first one amid faults. Seed 320 then showed that a new zone cannot recount a day that ended under rules version 6, so the checker leaves out such fills of another zone.
+the seeds with limits set the first one amid faults. Seed 320 then showed that a new zone cannot recount a day that ended under rules version 6, so a shard that returns to such a day counts the whole limit as used.
+The checker at first excused that, and had lost its rule that a new day begins; a reviewer (a model) found both.
 The Spin model does not cover the count.
 
 **Cost.** A limit that is set at noon counts the morning. After a first limit or a new zone, the firm's orders wait for one round trip, or expire while a site or a shard is unreachable.

@@ -86,6 +86,12 @@ public final class Allowances {
     /** 0 for a limit that was last set under earlier rules. */
     private static final int ACTIVATION_COUNT = LAYOUT.addInt();
 
+    /** The last day whose use is unknown, because it ended, or had its last fill, under earlier rules. */
+    private static final int UNKNOWN_DAY = LAYOUT.addInt();
+
+    /** 1 once a day has begun under {@link #COUNTING_RULES_VERSION}. */
+    private static final int HAS_COUNTED_DAY = LAYOUT.addInt();
+
     private final Table table;
     private final Controls controls;
     private final Membership membership;
@@ -225,6 +231,11 @@ public final class Allowances {
         }
         days.commitCurrentDay();
         long lastFillTimestamp = table.get(firmId, LAST_FILL_TIMESTAMP);
+        if (countsAllFirms() && table.getInt(firmId, HAS_COUNTED_DAY) == 0) {
+            boolean endsUndatedUse = day > getDay(firmId) && lastFillTimestamp == 0 && getUsed(firmId) > 0;
+            table.setInt(firmId, UNKNOWN_DAY, getDay(firmId) - (endsUndatedUse ? 0 : 1));
+            table.setInt(firmId, HAS_COUNTED_DAY, 1);
+        }
         // Earlier rules recorded no timestamp.
         if (isNewZone && (lastFillTimestamp == 0 ? getDay(firmId) : days.toDay(lastFillTimestamp)) >= day) {
             if (days.toDay(table.get(firmId, PREVIOUS_FILL_TIMESTAMP)) >= day) {
@@ -242,6 +253,9 @@ public final class Allowances {
             }
             table.set(firmId, USED, 0);
             table.set(firmId, ROUNDING_FRACTIONS, 0);
+        }
+        if (isNewZone && day <= table.getInt(firmId, UNKNOWN_DAY)) {
+            table.set(firmId, USED, Math.max(getUsed(firmId), getMaxValue(firmId)));
         }
         if (isNewZone) {
             startCount(firmId);

@@ -39,7 +39,13 @@ final class DailyLimitChecker {
 
     /** @param zone the time zone that the fill's shard knew */
     private record Fill(
-            DataKey key, Instant time, BigDecimal value, boolean wasLimited, ZoneId zone, int rulesVersion) {}
+            DataKey key,
+            Instant time,
+            BigDecimal value,
+            boolean wasLimited,
+            ZoneId zone,
+            int rulesVersion,
+            int engineDay) {}
 
     private final Map<DataKey, ReferenceData> dataByKey = new HashMap<>();
     private final Map<Integer, List<Fill>> fillsByFirmId = new HashMap<>();
@@ -77,9 +83,15 @@ final class DailyLimitChecker {
                     computeValue(event, data),
                     limit.active(),
                     data.getTimeZone(),
-                    shard.getEngine().getRulesVersion());
+                    shard.getEngine().getRulesVersion(),
+                    shard.getEngine().getControls().getAllowances().getDay(firmId));
             fillsByFirmId.computeIfAbsent(firmId, _ -> new ArrayList<>()).add(fill);
             if (limit.active()) {
+                require(
+                        fill.engineDay >= LocalDate.ofInstant(time, fill.zone).toEpochDay(),
+                        "fill counts toward day %d: %s",
+                        fill.engineDay,
+                        committed);
                 checkFill(committed, fill, firmId, limit, shard.getNodeContext().getReferenceData());
             }
         }
@@ -89,13 +101,15 @@ final class DailyLimitChecker {
         LocalDate date = LocalDate.ofInstant(fill.time, fill.zone);
         Map<ZoneId, Boolean> seenZones = new HashMap<>();
         BigDecimal sum = fillsByFirmId.getOrDefault(firmId, List.of()).stream()
-                .filter(other -> LocalDate.ofInstant(other.time, fill.zone).equals(date))
-                // Earlier rules keep nothing from which a new time zone could count again.
-                .filter(other ->
-                        other.zone.equals(fill.zone) || other.rulesVersion >= Allowances.COUNTING_RULES_VERSION)
-                // A site that has not heard of a time zone cannot know what the others fill under it.
-                .filter(other -> other.zone.equals(fill.zone)
-                        || seenZones.computeIfAbsent(other.zone, zone -> hasSeenZone(fill.key, zone)))
+                .filter(other -> fill.rulesVersion < Allowances.COUNTING_RULES_VERSION
+                        // Under earlier rules, a day that has started does not end when the time zone moves west.
+                        ? other.engineDay == fill.engineDay
+                        : LocalDate.ofInstant(other.time, fill.zone).equals(date)
+                                // A fill that only this zone gives that date counts if it could be recounted.
+                                && (LocalDate.ofInstant(other.time, other.zone).equals(date)
+                                        || (other.rulesVersion >= Allowances.COUNTING_RULES_VERSION
+                                                && seenZones.computeIfAbsent(
+                                                        other.zone, zone -> hasSeenZone(fill.key, zone)))))
                 // What a site filled before it knew the limit is lost with that site.
                 .filter(other -> other.wasLimited || !isRetired(other.key, data))
                 .map(Fill::value)

@@ -55,7 +55,7 @@ final class MassCancelChecker {
     void recordSend(int accountId, Request request, long sessionId) {
         RequestKey key = new RequestKey(accountId, request.requestId());
         model.recordSend(key, sessionId);
-        if (model.hasSeveralSessions(key)) {
+        if (model.hasSeveralSessions(key) && model.findStart(key).isEmpty()) {
             recordResend(key);
         }
         if (request instanceof MassCancel) {

@@ -42,11 +42,17 @@ class DailyLimitCheckerTest {
 
     @Test
     void fillCountsOnTheDateOfItsTimestamp() {
-        for (Duration timeOffset : List.of(Duration.ZERO, Duration.ofDays(-1), Duration.ofDays(1))) {
+        for (Duration timeOffset : List.of(Duration.ZERO, Duration.ofDays(-1))) {
             checkEvent("trader-1", createFill(9), timeOffset);
             assertThatThrownBy(() -> checkEvent("trader-1", createFill(1), timeOffset))
                     .hasMessageContaining("has filled 1000");
         }
+    }
+
+    @Test
+    void fillThatCountsTowardAnEarlierDayIsCaught() {
+        assertThatThrownBy(() -> checkEvent("trader-1", createFill(1), Duration.ofDays(1)))
+                .hasMessageContaining("fill counts toward day");
     }
 
     @Test

@@ -107,15 +107,24 @@ class MassCancelCheckerTest {
     }
 
     @Test
-    void onlyAResendByALaterSessionMayPrecedeTheMassCancelOfAClosedOne() {
+    void resendByALaterSessionMayPrecedeTheMassCancelOfAClosedOne() {
+        logMassCancel(SITE_A, 1, SESSION, SESSION);
+        checker.recordSend(DEALER, Post.offer(POSTING_ID, BOND, 100, 10), SESSION);
+        checker.recordSend(DEALER, Post.offer(POSTING_ID, BOND, 100, 10), SESSION + 1);
+        logPosting(SITE_B);
+
+        logCancel(1);
+    }
+
+    @Test
+    void resendAfterTheStartExcusesNothing() {
         logMassCancel(SITE_A, 1, SESSION, SESSION);
         checker.recordSend(DEALER, Post.offer(POSTING_ID, BOND, 100, 10), SESSION);
         checker.recordSend(DEALER, Post.offer(POSTING_ID, BOND, 100, 10), SESSION);
         logPosting(SITE_B);
-        assertThatThrownBy(() -> logCancel(1)).hasMessageContaining("its session sent after that mass cancel");
-
         checker.recordSend(DEALER, Post.offer(POSTING_ID, BOND, 100, 10), SESSION + 1);
-        logCancel(1);
+
+        assertThatThrownBy(() -> logCancel(1)).hasMessageContaining("its session sent after that mass cancel");
     }
 
     @Test
