@@ -286,6 +286,7 @@ public final class Checkers {
 
         @Override
         public long poll(long nowNanos) {
+            dailyLimitChecker.recordControls(shard);
             // A clock that steps back repeats its readings, and only those that may be stamped date an event.
             if (shard.isLeader() && shard.getNodeContext().getClockGuard().mayStamp()) {
                 deadlineChecker.recordWallReading(

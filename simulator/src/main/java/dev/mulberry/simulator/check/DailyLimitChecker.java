@@ -13,6 +13,7 @@ import dev.mulberry.node.shard.Shard;
 import dev.mulberry.protocol.PriceType;
 import dev.mulberry.protocol.Prices;
 import dev.mulberry.protocol.Reason;
+import dev.mulberry.simulator.runtime.Violation;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -51,7 +52,7 @@ final class DailyLimitChecker {
     private final Map<Integer, List<Fill>> fillsByFirmId = new HashMap<>();
     private final Map<Integer, NavigableSet<DailyLimit>> limitsByFirmId = new HashMap<>();
 
-    /** Follows each entry of each replica. A replaying one may have no reference data yet. */
+    /** Follows each entry and poll of each replica. A replaying one may have no reference data yet. */
     void recordControls(Shard shard) {
         ReferenceData data = shard.getNodeContext().getReferenceData();
         if (dataByKey.put(createKey(shard, data.getVersion()), data) == null) {
@@ -68,7 +69,10 @@ final class DailyLimitChecker {
         recordControls(shard);
         DataKey key = createKey(shard, shard.getEngine().getControls().getControlVersion());
         ReferenceData data = dataByKey.get(key);
-        if (data == null || event.getAccountId() >= data.getAccounts().size()) {
+        if (data == null) {
+            throw new Violation("the controls of " + key + " were never recorded: " + committed);
+        }
+        if (event.getAccountId() >= data.getAccounts().size()) {
             return;
         }
         int firmId = data.getAccounts().get(event.getAccountId()).firm().id();
