@@ -122,6 +122,7 @@
 - [Accounts that differed only in letter case](commands/account-names-by-case.md)
 - [The error for a file in Windows-1252 did not name the encoding](commands/ansi-file-error-omitted-the-encoding.md)
 - [An argument that started with `@` recorded a file's contents](commands/at-sign-argument-read-a-file.md)
+- [With `--request-id`, a refusal did not state the price band](commands/band-refusal-omits-rule.md)
 - [`mulberry cancel` never ended at a site without a quorum](commands/cancel-command-ignores-wait.md)
 - [A trader's text started a formula in an export](commands/client-text-started-a-formula.md)
 - [A message about an accounts file quoted a secret](commands/csv-message-quotes-secret.md)
@@ -132,6 +133,7 @@
 - [Damaged identifiers and rounded tick sizes loaded](commands/damaged-identifiers-became-instruments.md)
 - [`--date` selected a UTC day at a venue with another time zone](commands/date-ignored-the-schedules-zone.md)
 - [A dealer could test which account names exist](commands/dealer-could-test-account-names.md)
+- [`explain` exited with 1 in a partition](commands/explain-failed-in-a-partition.md)
 - [`mulberry explain` blamed quota for every wait](commands/explain-guesses-cause-of-wait.md)
 - [An export lacked events that were archived while it ran](commands/export-overtaken-by-retention.md)
 - [A pipe to head, and the audit of a trader's export, raised false alarms](commands/false-alarms-of-pipes-and-audits.md)
@@ -270,6 +272,7 @@
 - [An order was refused for the sake of a queued order with a lower limit](matching/order-refused-behind-lower-limit.md)
 - [An order traded through a pending reduction](matching/order-traded-through-reduction.md)
 - [An order was refused for another site's order that had already ended](matching/order-yields-to-ended-order.md)
+- [Rapid quote updates starve a waiting block](matching/quote-updates-starve-a-block.md)
 - [A refused order moved all of a firm's allowance to its site](matching/refused-order-drained-allowance.md)
 - [An order's remainder expired without its quota wait](matching/remainder-expired-without-waiting.md)
 - [Unfillable remainders turned off whole fills](matching/remainders-disabled-whole-fills.md)
@@ -287,6 +290,7 @@
 
 ## nodes
 
+- [After an attestation, the node that kept running never had a witness again](nodes/attestation-disables-witness.md)
 - [A blocked import froze placement's load estimates](nodes/blocked-import-freezes-load-estimates.md)
 - [A log pipe that nobody read stopped a node's control loop](nodes/blocked-log-pipe.md)
 - [`node bootstrap` accepted added nodes](nodes/bootstrap-of-added-nodes.md)
@@ -297,6 +301,7 @@
 - [An election waited for a drained voter's turn](nodes/election-behind-drained-voter.md)
 - [Every node of a site could be drained or removed](nodes/every-node-drained.md)
 - [A node with an expired certificate stayed ready](nodes/expired-certificate-stays-ready.md)
+- [A follower never catches up while history grows faster than a busy leader serves it](nodes/follower-never-catches-up.md)
 - [Former members waited for ever, or formed a second group](nodes/former-members-form-second-group.md)
 - [The heap alert could not fire with one core, and the dashboard could hide a group without a leader](nodes/heap-alert-could-not-fire.md)
 - [A replacement site changed leaders throughout its import](nodes/history-backlog-moves-leader.md)
@@ -304,6 +309,8 @@
 - [A node refused a key file with a byte order mark](nodes/key-with-byte-order-mark.md)
 - [A killed leader's last message postponed the election](nodes/late-append-postpones-election.md)
 - [A line break in a message started a line of the log](nodes/line-break-in-log-message.md)
+- [Listing a fifth node makes a site depend on one zone](nodes/listed-node-leaves-four-control-voters.md)
+- [A transfer that a shard needs for its majority is throttled](nodes/majority-waits-for-throttled-transfer.md)
 - [A move at a replacement deleted the only history of the site](nodes/move-deletes-the-only-history.md)
 - [`node add` succeeded with no replicas](nodes/node-add-returns-early.md)
 - [Old disks that counted as verified](nodes/old-disks-counted-as-verified.md)
@@ -314,6 +321,7 @@
 - [A replaced host that reached only the other sites took its successor's place there](nodes/replaced-host-displaces-successor-at-other-sites.md)
 - [A replaced host that booted again lost accepted fills](nodes/replaced-host-returns.md)
 - [A follower's hung disk exhausted its leader's heap](nodes/retained-entries-exhaust-heap.md)
+- [A saturated leader that imports a backlog cannot hand over a shard](nodes/saturated-leader-keeps-leaderships.md)
 - [A node with a stalled loop stayed ready](nodes/stalled-loop-stays-ready.md)
 - [No alert named a node that waited at its start](nodes/waiting-node-has-no-alert.md)
 - [The warm-up exhausted the direct memory of a node with one core](nodes/warm-up-exhausted-direct-memory.md)
@@ -402,6 +410,7 @@
 - [While a site was retired, a protected order took the worse price](sites/protected-order-spins-after-retirement.md)
 - [A successor rejected an increase that the lost home had sold, and `IN_DOUBT` could fall](sites/rejected-increase-was-not-in-doubt.md)
 - [A retired site kept filling beside its replacement](sites/replaced-site-returns.md)
+- [A new replacement site refused a bust as `UNSUPPORTED_VERSION`](sites/replacement-answers-unsupported-version.md)
 - [A replacement site closed the venue as it joined](sites/replacement-closes-venue.md)
 - [A replacement inherited its predecessor's drained and removed nodes](sites/replacement-inherits-node-states.md)
 - [A replacement's nodes reported ready during its join](sites/replacement-is-ready-during-its-join.md)
@@ -470,6 +479,7 @@
 - [One mistaken bootstrap started the new rules during an upgrade](upgrades/bootstrap-starts-new-rules.md)
 - [An earlier release damaged upgraded data](upgrades/earlier-release-on-upgraded-data.md)
 - [An upgrade from 0.4.0 forgot evicted ids](upgrades/forgotten-id-floor.md)
+- [`init` failed after the documented removal of a key](upgrades/init-rejects-its-earlier-copy.md)
 - [A lost node kept an upgraded site unready](upgrades/lost-node-after-upgrade.md)
 - [A new site started under the previous release's rules](upgrades/new-site-starts-under-old-rules.md)
 - [A replacement could import the history under rules version 3](upgrades/replacement-imports-under-old-rules.md)

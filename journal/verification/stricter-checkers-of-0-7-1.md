@@ -12,6 +12,18 @@ An independent review (a model) of 0.7.0's checkers found exemptions that the ma
 
 `DeadlineChecker` had a false alarm in seed 47001744. It dated an event by a reading that the leader took while its clock was 2 s fast, and could not stamp. It now gets only readings that may be stamped.
 
+## The review of this release's changes
+
+A model that had written none of them read every changed checker and test expectation, and found five weaker than before.
+
+| Checker | Could hide | State |
+|---|---|---|
+| `FinalVerification` gave a node that missed history every archive | A fetch that gives up although a live peer has the events | Restored |
+| `DailyLimitChecker` did not check the engine's day | A firm that never gets its next day's limit. Such a mutant passed three seeds | Restored; the mutant was not run again |
+| It skipped fills that were made in another time zone | A new zone that issues the allowance again | Restored. Seeds 320 and 700019 then showed such a bug, now fixed |
+| It skipped an event whose version of the controls it had not recorded | Any fill above the limit. It skipped 6 events in 259 seeds | Restored; that is now a violation |
+| `MassCancelChecker` excused every request that a later session resent | A mass cancel that ends its own session's later order | Restored |
+
 ## Options
 
 - **Judging every expiry for a limit.** The history has neither the limits nor the allowances, so an expiry with room may be a partition's or a failover's. The audit decides the two ends: no room under the

@@ -18,6 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Waiting orders beside rivals, under the default policy. {@link ContendedBookRun} draws such cases at random. */
 class ContendedClaimTest extends ThreeSiteFixture {
@@ -48,6 +50,35 @@ class ContendedClaimTest extends ThreeSiteFixture {
         sendSmallOrders(smallOrderSites, TestVenue.ROUND_TRIP_MILLIS);
 
         assertThat(listFills(b, orderId)).containsExactly(new Fill(postingId, BEST, 60 * MILLION));
+    }
+
+    @Test
+    void blockFillsAfterOneRoundTripAmidSlowPostings() {
+        assertThat(fillBlockAmidPostings(100)).isEqualTo(60 * MILLION);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionFailedError.class)
+    void blockFillsAfterOneRoundTripAmidRapidPostings() {
+        assertThat(fillBlockAmidPostings(30)).isEqualTo(60 * MILLION);
+    }
+
+    /** Returns what a block with a wait of 2 s has filled after 600 ms of small postings at a better price. */
+    private long fillBlockAmidPostings(int intervalMillis) {
+        offer(a, BEST + 300, 100 * MILLION);
+        venue.advancePastTimeouts();
+        sendSmallPostings(intervalMillis);
+
+        long orderId = sendOrder(b, TimeInForce.FOK, WORSE, 60 * MILLION, 0, 2000);
+        sendSmallPostings(intervalMillis);
+        return b.sumFills(orderId);
+    }
+
+    private void sendSmallPostings(int intervalMillis) {
+        for (int millis = 0; millis < 600; millis += intervalMillis) {
+            offer(a, BEST, 100_000);
+            venue.advance(intervalMillis);
+        }
     }
 
     @ParameterizedTest
