@@ -57,9 +57,11 @@ public final class RangeSelector {
     /** Returns whether retention has archived the first events of {@code shard}. */
     public static boolean hasArchivedEvents(DigestReader digests, int shard) {
         // Only stable events are archived, and a digest needs a frontier.
-        return digests.getDigest(shard, FRONTIER).join().throughTimestamp() >= FIRST_TIMESTAMP
-                && readDigestUnless(Reason.HISTORY_EXPIRED, digests.getDigest(shard, FIRST_TIMESTAMP))
-                        .isEmpty();
+        return readDigestUnless(Reason.HISTORY_EXPIRED, digests.getDigest(shard, FRONTIER))
+                .map(end -> end.throughTimestamp() >= FIRST_TIMESTAMP
+                        && readDigestUnless(Reason.HISTORY_EXPIRED, digests.getDigest(shard, FIRST_TIMESTAMP))
+                                .isEmpty())
+                .orElse(true);
     }
 
     /**
