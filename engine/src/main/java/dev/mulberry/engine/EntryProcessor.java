@@ -41,7 +41,9 @@ import org.agrona.DirectBuffer;
  */
 final class EntryProcessor {
     private static final int SHARED_ACKNOWLEDGEMENT_RULES_VERSION = 2;
+    private static final int EXPEDITED_SCAN_RULES_VERSION = 7;
     private static final int MIN_SCAN_STEPS = 128;
+    private static final int MAX_EXPEDITED_SCAN_STEPS = 1024;
     private static final int MIN_STEPS_PER_KIND = 32;
     private static final long MAX_PARKING_DELAY_NANOS = 100 * ShardClock.NANOS_PER_MILLI;
 
@@ -174,6 +176,22 @@ final class EntryProcessor {
                 budget.spendSteps(orderProcessor.runStep(kind));
             }
         }
+        if (state.controls().getRulesVersion() >= EXPEDITED_SCAN_RULES_VERSION) {
+            expediteTransitionScan();
+        }
+    }
+
+    /**
+     * Until the scan after a fence or a retirement ends, every order walks over the postings of which this site has no
+     * share. Each posting passed buys one step of the scan, even in an entry that defers scans, so that all walks
+     * together cost about as much as the scan.
+     */
+    private void expediteTransitionScan() {
+        int stepCount = Math.min(state.transitions().getPassedPostingCount(), MAX_EXPEDITED_SCAN_STEPS);
+        for (int count = 0; count < stepCount && state.transitions().isScanPending() && log.canAppend(); count++) {
+            budget.spendSteps(1);
+            scheduler.runScanStep();
+        }
     }
 
     long getNextDeadlineNanos() {
@@ -249,6 +267,7 @@ final class EntryProcessor {
                 && entryHeader.scansDeferred() != 0;
         state.frontierSamples().recordIdleFrontier(header.version());
         state.requests().beginEntry();
+        state.transitions().beginEntry();
         budget.beginEntry();
         prefetcher.beginEntry(entry, offset, length);
     }

@@ -31,6 +31,9 @@ public final class Transitions {
     private int count;
     private long pendingScan;
 
+    /** Valid during one entry, so not part of the state. */
+    private int passedPostingCount;
+
     Transitions(StateStore store, Controls controls) {
         this.controls = controls;
         store.addScalar("transitions.pendingScan", () -> pendingScan, value -> pendingScan = value);
@@ -45,6 +48,20 @@ public final class Transitions {
     /** Returns whether a posting may have a transition to apply, so that the sums of its book lack reclaimed quota. */
     public boolean isScanPending() {
         return pendingScan != 0;
+    }
+
+    public void beginEntry() {
+        passedPostingCount = 0;
+    }
+
+    /** Records that an order has passed a posting in a walk that it needs only while {@link #isScanPending}. */
+    public void recordPassedPosting() {
+        passedPostingCount++;
+    }
+
+    /** Returns the number of calls of {@link #recordPassedPosting} in this entry. */
+    public int getPassedPostingCount() {
+        return passedPostingCount;
     }
 
     /** Records that every posting has applied every transition. */

@@ -150,7 +150,11 @@ public final class Matcher {
                     && !suspensions.isOverdue(posting)) {
                 remaining -= quantity;
             }
-            posting = remaining > 0 ? trees.findNextEligible(posting, Postings.WEIGHT_OFFERED, remaining) : NO_ROW;
+            if (remaining == 0) {
+                break;
+            }
+            state.transitions().recordPassedPosting();
+            posting = trees.findNextEligible(posting, Postings.WEIGHT_OFFERED, remaining);
         }
         return true;
     }
