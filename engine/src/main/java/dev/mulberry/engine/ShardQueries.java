@@ -100,32 +100,27 @@ public final class ShardQueries {
      * {@code maxCount} is the last.
      */
     public List<PostingQuota> getPostingQuotas(int instrumentId, int skipCount, int maxCount) {
-        List<PostingQuota> quotas = new ArrayList<>();
-        Map<Integer, long[]> inFlight = state.recentTransfers().sumInFlight();
-        int position = 0;
-        for (Side side : List.of(Side.BUY, Side.SELL)) {
-            int posting = trees.findFirst(state.books().findBook(instrumentId, side));
-            for (; posting != NO_ROW && quotas.size() < maxCount; posting = trees.findNext(posting)) {
-                if (position++ >= skipCount) {
-                    quotas.add(describePosting(posting, inFlight.getOrDefault(posting, new long[MAX_SITE_COUNT])));
-                }
-            }
-        }
-        return quotas;
+        return describePostings(streamPostings(instrumentId).skip(skipCount).limit(maxCount));
     }
 
     /**
      * Adds to {@code quotas} the instrument's postings among {@code maxRowCount} rows from {@code cursor}, which starts
-     * at 0. A posting keeps its row, on every replica, so a scan finds each one that stays live exactly once.
+     * at 0. A posting keeps its row, on every replica, so a scan finds each one that stays live exactly once. An
+     * instrument with up to {@code maxRowCount} postings takes one call, however many rows the shard has.
      *
      * @return the next cursor, or 0 at the end
      */
     public int scanPostingQuotas(int instrumentId, int cursor, int maxRowCount, List<PostingQuota> quotas) {
-        Map<Integer, long[]> inFlight = state.recentTransfers().sumInFlight();
+        if (cursor == 0) {
+            int[] rows = streamPostings(instrumentId).limit(maxRowCount + 1L).toArray();
+            if (rows.length <= maxRowCount) {
+                quotas.addAll(describePostings(IntStream.of(rows).sorted()));
+                return 0;
+            }
+        }
         int lastRow = (int) Math.min(postings.getLastRow(), (long) cursor + maxRowCount);
-        IntStream.rangeClosed(cursor + 1, lastRow)
-                .filter(row -> postings.isLive(row) && postings.getInstrumentId(row) == instrumentId)
-                .forEach(row -> quotas.add(describePosting(row, inFlight.getOrDefault(row, new long[MAX_SITE_COUNT]))));
+        quotas.addAll(describePostings(IntStream.rangeClosed(cursor + 1, lastRow)
+                .filter(row -> postings.isLive(row) && postings.getInstrumentId(row) == instrumentId)));
         return lastRow == postings.getLastRow() ? 0 : lastRow;
     }
 
@@ -214,6 +209,22 @@ public final class ShardQueries {
 
     private long sumAtRank(int book, int weight, long rank) {
         return trees.sumThrough(book, weight, rank) - trees.sumThrough(book, weight, rank - 1);
+    }
+
+    /** Returns the rows of the instrument's bids, then of its offers, each in priority order. */
+    private IntStream streamPostings(int instrumentId) {
+        return IntStream.concat(streamBook(instrumentId, Side.BUY), streamBook(instrumentId, Side.SELL));
+    }
+
+    private IntStream streamBook(int instrumentId, Side side) {
+        return IntStream.iterate(
+                trees.findFirst(state.books().findBook(instrumentId, side)), row -> row != NO_ROW, trees::findNext);
+    }
+
+    private List<PostingQuota> describePostings(IntStream rows) {
+        Map<Integer, long[]> inFlight = state.recentTransfers().sumInFlight();
+        return rows.mapToObj(row -> describePosting(row, inFlight.getOrDefault(row, new long[MAX_SITE_COUNT])))
+                .toList();
     }
 
     private PostingQuota describePosting(int posting, long[] inFlightByRecipient) {

@@ -155,6 +155,23 @@ class QueryTest extends VenueFixture {
     }
 
     @Test
+    void listsTheQuotaOfASmallBookInOnePageHoweverLargeItsShardIs() {
+        for (int requestId = 2; requestId <= 1200; requestId++) {
+            dealer.post(requestId, FakeVenue.SHARD_COUNT, 3);
+            venue.runMillis(1);
+        }
+        dealer.post(1201, 0, 3);
+        venue.runMillis(5);
+
+        dealer.sendMessage(new QuotaQueryEncoder(), query -> query.queryId(1));
+        venue.runMillis(100);
+
+        assertThat(dealer.mapMessages(
+                        new QuotaDecoder(), quota -> quota.postings().count()))
+                .containsExactly(2);
+    }
+
+    @Test
     void listsEachPostingOnceAlthoughTheBookChangesBetweenQuotaPages() {
         for (int requestId = 2; requestId <= 1200; requestId++) {
             dealer.post(requestId, 0, 3);
