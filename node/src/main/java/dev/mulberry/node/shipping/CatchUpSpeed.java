@@ -25,7 +25,10 @@ final class CatchUpSpeed {
         return speed;
     }
 
-    /** Records that an import waits for credit, until {@link #endWait} or the end of the interval. */
+    /**
+     * Records that an import waits for credit or for earlier imports, until {@link #endWait} or the end of the
+     * interval.
+     */
     void beginWait(long nowNanos) {
         waitStartNanos = Math.min(waitStartNanos, nowNanos);
     }

@@ -181,6 +181,9 @@ final class OriginImporter {
                 MAX_UNAPPLIED_EVENTS);
         long maxIndex = Math.min(
                 getProposedIndex() + MAX_COMMAND_EVENTS, shard.getEngine().getLastIndex(origin) + maxUnappliedEvents);
+        if (isCatchingUp && !isInsideMatch && batch.getNextIndex() > maxIndex) {
+            admission.getSpeed().beginWait(nowNanos);
+        }
         int startOffset = batch.getPosition();
         int endOffset = startOffset;
         long endIndex = 0;

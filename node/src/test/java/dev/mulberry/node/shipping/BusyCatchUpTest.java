@@ -4,7 +4,10 @@ import static dev.mulberry.node.shipping.ThreeSites.A;
 import static dev.mulberry.node.shipping.ThreeSites.B;
 import static dev.mulberry.node.shipping.ThreeSites.C;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.mulberry.node.runtime.BackgroundScheduler;
+import dev.mulberry.node.shard.BackgroundCredit;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +59,43 @@ class BusyCatchUpTest {
         sites.runLoad(2_000, ordersPerMillisecond);
 
         assertThat(initialLag.minus(measureLag(sites, A, C))).isBetween(Duration.ofMillis(200), Duration.ofMillis(800));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 3, 1", "0.95, 24, 3"})
+    void shareOfABusyLoopPaysForAllReplicas(double busyShare, int shareDivisor, int payingReplicaCount) {
+        ThreeSites sites = new ThreeSites(1, 1);
+        sites.busyShare = busyShare;
+        BacklogAdmission admission = new BacklogAdmission(sites.getShard(C), () -> false, () -> {});
+        long eventCount = 0;
+
+        for (int elapsedMillis = 0; elapsedMillis < 1000; elapsedMillis++) {
+            while (admission.tryAcquireEvent(sites.getMonotonicNanos())) {
+                eventCount++;
+            }
+            sites.advanceMillis(1);
+        }
+
+        long eventNanos = BackgroundCredit.ROWS_PER_INPUT * BackgroundScheduler.NANOS_PER_ROW;
+        assertThat(eventCount * eventNanos * payingReplicaCount)
+                .isCloseTo(Duration.ofSeconds(1).toNanos() / shareDivisor, withinPercentage(10));
+    }
+
+    /** Site b applies one window of unapplied events per step, which is less than the minimum speed admits. */
+    @Test
+    void idleSiteStaysInStepWithOneThatCannotApplyItsImports() {
+        int ordersPerMillisecond = 60;
+        ThreeSites sites = new ThreeSites(1, 1);
+        sites.postOffer(A, 900_000_000);
+        sites.advanceMillis(500);
+        sites.network.isolateSite(C);
+        sites.runLoad(5_000, ordersPerMillisecond);
+        sites.getShard(B).setStepInterval(Duration.ofMillis(150));
+        sites.network.healLinks();
+
+        sites.runLoad(3_000, ordersPerMillisecond);
+
+        assertThat(measureLag(sites, C, B).minus(measureLag(sites, C, A))).isLessThan(Duration.ofMillis(600));
     }
 
     private static Duration measureLag(ThreeSites sites, int origin, int importer) {
