@@ -1,14 +1,14 @@
 package dev.mulberry.node.runtime;
 
 /**
- * The thread on which a shard loop's followers apply their entries. It may get no CPU time, so a job consists of short
+ * The threads on which a shard loop's followers apply their entries. They may get no CPU time, so a job consists of short
  * steps, and the loop can take it back between any two of them.
  */
 @FunctionalInterface
 public interface ApplyExecutor {
     /** Work whose state belongs to the executor from {@link #submitJob} until its completion or revocation. */
     interface Job {
-        /** Runs on the executor's thread, and returns whether steps remain. */
+        /** Runs on one of the executor's threads, and returns whether steps remain. */
         boolean runStep();
 
         /** Runs on the loop after the last step, unless the job has been revoked. */
@@ -25,6 +25,6 @@ public interface ApplyExecutor {
         boolean revokeJob();
     }
 
-    /** Jobs run in the order of their submission. Call on the loop. */
+    /** Jobs start in the order of their submission, and may run concurrently. Call on the loop. */
     Submission submitJob(Job job);
 }

@@ -7,10 +7,10 @@ import dev.mulberry.node.runtime.LoopRole;
 import dev.mulberry.server.config.CpuAssignment;
 import dev.mulberry.server.os.CpuAffinity;
 import io.netty.channel.IoHandlerFactory;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
-import java.util.stream.Stream;
 
 /** The loop threads of one node. Thread-safe. */
 public final class LoopGroup {
@@ -63,13 +63,23 @@ public final class LoopGroup {
         List<Integer> backgroundCpus =
                 candidates.stream().filter(cpu -> !loopCpus.contains(cpu)).toList();
         CpuAffinity.restrictAllThreads(backgroundCpus);
-        List<Integer> nodeCpus =
-                Stream.concat(loopCpus.stream(), backgroundCpus.stream()).toList();
         for (int index = 0; index < loopCpus.size(); index++) {
             LoopThread thread = threads.get(index);
             int cpu = loopCpus.get(index);
-            thread.execute(() -> thread.dedicateCpu(cpu, backgroundCpus, nodeCpus));
+            List<List<Integer>> applyCpuSets = listApplyCpuSets(index, loopCpus, backgroundCpus);
+            thread.execute(() -> thread.dedicateCpu(cpu, backgroundCpus, applyCpuSets));
         }
+    }
+
+    /** The gateway loops' CPUs are divided among the shard loops. A shard loop's own CPU has the least idle time. */
+    private List<List<Integer>> listApplyCpuSets(int loopIndex, List<Integer> loopCpus, List<Integer> backgroundCpus) {
+        int shardLoopCount = loopCounts.shardLoopCount();
+        List<List<Integer>> cpuSets = new ArrayList<>(List.of(backgroundCpus));
+        for (int index = loopIndex + shardLoopCount; index < loopCpus.size(); index += shardLoopCount) {
+            cpuSets.add(List.of(loopCpus.get(index)));
+        }
+        cpuSets.add(List.of(loopCpus.get(loopIndex)));
+        return cpuSets;
     }
 
     /** Stops the threads and closes their connections. Call once. */

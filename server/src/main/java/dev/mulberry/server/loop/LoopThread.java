@@ -81,7 +81,7 @@ public final class LoopThread implements LoopContext, Transport {
     private final LoopTracer tracer = new LoopTracer(SystemTimeSource.ORIGIN_NANOS);
     private BusyShareMeter busyShareMeter = new BusyShareMeter(List.of());
     private BusyShareMeter gatewayMeter = new BusyShareMeter(List.of());
-    private final @Nullable ApplyThread applyThread;
+    private final @Nullable ApplyThreadPool applyPool;
     private final @Nullable SenderThread sender;
     private final @Nullable InputCoalescer coalescer;
     private @Nullable Loop loop;
@@ -119,7 +119,7 @@ public final class LoopThread implements LoopContext, Transport {
         backgroundQueue = startQueue.apply("-io");
         // A loop without such work starts no thread for it.
         LoopRole role = Address.getRole(address);
-        applyThread = role == LoopRole.SHARD ? new ApplyThread(name + "-apply", this::stopOnFailure) : null;
+        applyPool = role == LoopRole.SHARD ? new ApplyThreadPool(name + "-apply", this::stopOnFailure) : null;
         sender = role == LoopRole.GATEWAY ? new SenderThread(name.replace("gateway", "sender")) : null;
         coalescer = role == LoopRole.GATEWAY ? new InputCoalescer() : null;
         snapshotQueue = role != LoopRole.GATEWAY ? startQueue.apply("-snapshot") : backgroundQueue;
@@ -158,7 +158,7 @@ public final class LoopThread implements LoopContext, Transport {
 
     @Override
     public ApplyExecutor getApplyExecutor() {
-        return Objects.requireNonNull(applyThread, "only a shard loop has an apply thread");
+        return Objects.requireNonNull(applyPool, "only a shard loop has an apply thread");
     }
 
     @Override
@@ -276,7 +276,7 @@ public final class LoopThread implements LoopContext, Transport {
      * {@link WanFlushes}.
      */
     public void scheduleWanFlush(Runnable flush) {
-        if (applyThread == null || !wanFlushes.tryDeferFlush(flush)) {
+        if (applyPool == null || !wanFlushes.tryDeferFlush(flush)) {
             scheduleFlush(flush);
         }
     }
@@ -304,7 +304,7 @@ public final class LoopThread implements LoopContext, Transport {
 
     /** Returns the total busy time of the loop, and of each background thread that must keep up with it. */
     Stream<LongSupplier> streamBusyNanos() {
-        LongSupplier applyNanos = applyThread == null ? () -> 0 : applyThread::getBusyNanos;
+        LongSupplier applyNanos = applyPool == null ? () -> 0 : applyPool::getBusyNanos;
         return Stream.of(timings::getBusyNanos, backgroundQueue::getBusyNanos, applyNanos);
     }
 
@@ -329,13 +329,14 @@ public final class LoopThread implements LoopContext, Transport {
     }
 
     /**
-     * Moves the thread to {@code cpu}, and its apply thread to the idle time of {@code nodeCpus}. Call on this thread.
+     * Moves the thread to {@code cpu}, and its apply threads to the idle time of {@code applyCpuSets}. Call on this
+     * thread.
      */
-    void dedicateCpu(int cpu, List<Integer> backgroundCpus, List<Integer> nodeCpus) {
+    void dedicateCpu(int cpu, List<Integer> backgroundCpus, List<List<Integer>> applyCpuSets) {
         if (!PreferredCpu.assignToCurrentThread(cpu, backgroundCpus)) {
             LOGGER.warn("CPU {} is not available to this process, so this loop shares the others", cpu);
-        } else if (applyThread != null) {
-            applyThread.useIdleTime(cpu, nodeCpus);
+        } else if (applyPool != null) {
+            applyPool.useIdleTime(cpu, applyCpuSets);
         }
     }
 
@@ -349,8 +350,8 @@ public final class LoopThread implements LoopContext, Transport {
         thread.join();
         backgroundQueue.close();
         snapshotQueue.close();
-        if (applyThread != null) {
-            applyThread.stopThread();
+        if (applyPool != null) {
+            applyPool.stopThreads();
         }
         archiveQueue.close();
     }
@@ -411,8 +412,8 @@ public final class LoopThread implements LoopContext, Transport {
         for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
             task.run();
         }
-        if (applyThread != null) {
-            applyThread.runCompletions();
+        if (applyPool != null) {
+            applyPool.runCompletions();
         }
         recordDuration(Stage.RECEIVE, timeSource.getMonotonicNanos() - busySinceNanos);
         long deadlineNanos = getLoop().poll();
@@ -424,8 +425,8 @@ public final class LoopThread implements LoopContext, Transport {
         boolean hasUnfinishedSends = sender != null && sender.endIteration();
 
         long nowNanos = timeSource.getMonotonicNanos();
-        if (applyThread != null) {
-            deadlineNanos = Math.min(deadlineNanos, applyThread.getDeadlineNanos(nowNanos));
+        if (applyPool != null) {
+            deadlineNanos = Math.min(deadlineNanos, applyPool.getDeadlineNanos(nowNanos));
         }
         if (hasUnfinishedSends) {
             deadlineNanos = Math.min(deadlineNanos, nowNanos + SEND_CHECK_INTERVAL_NANOS);

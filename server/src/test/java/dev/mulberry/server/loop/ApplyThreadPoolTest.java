@@ -18,14 +18,14 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
 @Timeout(60)
-class ApplyThreadTest {
+class ApplyThreadPoolTest {
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
-    private final ApplyThread thread = new ApplyThread("test-apply", failure::complete);
+    private final ApplyThreadPool pool = new ApplyThreadPool("test-apply", failure::complete);
     private final List<String> completedNames = new ArrayList<>();
 
     @AfterEach
-    void stopThread() throws InterruptedException {
-        thread.stopThread();
+    void stopThreads() throws InterruptedException {
+        pool.stopThreads();
     }
 
     @Test
@@ -85,7 +85,7 @@ class ApplyThreadTest {
         List<Integer> nodeCpus = CpuAffinity.getCurrentCpus();
         submitJob("first", () -> false);
         runAllCompletions();
-        thread.useIdleTime(nodeCpus.getLast(), nodeCpus);
+        pool.useIdleTime(nodeCpus.getLast(), List.of(nodeCpus));
         CompletableFuture<Boolean> stepStarted = new CompletableFuture<>();
         ApplyExecutor.Submission preempted = submitJob("preempted", () -> {
             stepStarted.complete(true);
@@ -101,6 +101,29 @@ class ApplyThreadTest {
         CompletableFuture<List<Integer>> laterCpus = new CompletableFuture<>();
         submitJob("later", () -> !laterCpus.complete(CpuAffinity.getCurrentCpus()));
         assertThat(laterCpus.join()).isEqualTo(nodeCpus);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aThreadWithoutCpuTimeDoesNotDelayTheJobsOfTheOtherCpuSet() {
+        List<Integer> nodeCpus = CpuAffinity.getCurrentCpus();
+        List<List<Integer>> cpuSets = List.of(List.of(nodeCpus.getFirst()), List.of(nodeCpus.getLast()));
+        pool.useIdleTime(nodeCpus.getLast(), cpuSets);
+        CompletableFuture<List<Integer>> blockedCpus = new CompletableFuture<>();
+        CompletableFuture<List<Integer>> laterCpus = new CompletableFuture<>();
+        CompletableFuture<Boolean> blockedStep = new CompletableFuture<>();
+        submitJob("blocked", () -> blockedCpus.complete(CpuAffinity.getCurrentCpus()) && blockedStep.join());
+        submitJob("later", () -> !laterCpus.complete(CpuAffinity.getCurrentCpus()));
+
+        while (completedNames.isEmpty()) {
+            LockSupport.parkNanos(pool.getDeadlineNanos(0));
+            pool.runCompletions();
+        }
+        blockedStep.complete(false);
+        runAllCompletions();
+
+        assertThat(completedNames).containsExactly("later", "blocked");
+        assertThat(List.of(blockedCpus.join(), laterCpus.join())).containsExactlyInAnyOrderElementsOf(cpuSets);
     }
 
     @Test
@@ -123,7 +146,7 @@ class ApplyThreadTest {
     }
 
     private ApplyExecutor.Submission submitJob(String name, BooleanSupplier step) {
-        return thread.submitJob(new ApplyExecutor.Job() {
+        return pool.submitJob(new ApplyExecutor.Job() {
             @Override
             public boolean runStep() {
                 return step.getAsBoolean();
@@ -137,9 +160,9 @@ class ApplyThreadTest {
     }
 
     private void runAllCompletions() {
-        while (thread.getDeadlineNanos(0) != Long.MAX_VALUE) {
-            LockSupport.parkNanos(thread.getDeadlineNanos(0));
-            thread.runCompletions();
+        while (pool.getDeadlineNanos(0) != Long.MAX_VALUE) {
+            LockSupport.parkNanos(pool.getDeadlineNanos(0));
+            pool.runCompletions();
         }
     }
 }
