@@ -55,10 +55,6 @@ public final class CpuAffinity {
 
     /** Like {@link #restrictCurrentThread}, for the thread with this {@linkplain Posix#getCurrentThreadId id}. */
     public static boolean restrictThread(int threadId, List<Integer> cpus) {
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment mask = allocateMask(arena, cpus);
-            return Posix.isLinux()
-                    && Posix.callFunction("sched_setaffinity", SIGNATURE, threadId, mask.byteSize(), mask) == 0;
-        }
+        return Posix.isLinux() && new CpuMask(cpus).restrictThread(threadId);
     }
 }

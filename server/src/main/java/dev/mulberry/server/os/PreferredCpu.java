@@ -19,9 +19,9 @@ public final class PreferredCpu {
 
     private final Thread thread = Thread.currentThread();
     private final int threadId;
-    private final List<Integer> preferredCpus;
+    private final CpuMask preferredCpus;
     private final List<Integer> fallbackCpus;
-    private final List<Integer> allowedCpus;
+    private final CpuMask allowedCpus;
 
     private PreferredCpu(int cpu, List<Integer> fallbackCpus) {
         try {
@@ -30,8 +30,8 @@ public final class PreferredCpu {
             throw new UncheckedIOException("cannot read the id of thread " + thread.getName(), e);
         }
         this.fallbackCpus = fallbackCpus;
-        preferredCpus = List.of(cpu);
-        allowedCpus = Stream.concat(Stream.of(cpu), fallbackCpus.stream()).toList();
+        preferredCpus = new CpuMask(List.of(cpu));
+        allowedCpus = new CpuMask(Stream.concat(Stream.of(cpu), fallbackCpus.stream()).toList());
     }
 
     /**
@@ -55,8 +55,8 @@ public final class PreferredCpu {
     private void returnThreadPeriodically() {
         CpuAffinity.restrictCurrentThread(fallbackCpus);
         while (thread.isAlive()) {
-            CpuAffinity.restrictThread(threadId, preferredCpus);
-            CpuAffinity.restrictThread(threadId, allowedCpus);
+            preferredCpus.restrictThread(threadId);
+            allowedCpus.restrictThread(threadId);
             LockSupport.parkNanos(RETURN_INTERVAL.toNanos());
         }
     }
