@@ -31,7 +31,8 @@ public final class PreferredCpu {
         }
         this.fallbackCpus = fallbackCpus;
         preferredCpus = new CpuMask(List.of(cpu));
-        allowedCpus = new CpuMask(Stream.concat(Stream.of(cpu), fallbackCpus.stream()).toList());
+        allowedCpus =
+                new CpuMask(Stream.concat(Stream.of(cpu), fallbackCpus.stream()).toList());
     }
 
     /**
