@@ -14,7 +14,7 @@ append as before, and wake it. Batches start at least 500 µs apart.
 
 | Question | Choice | Rejected |
 |---|---|---|
-| Who starts a segment? | The writer thread commits each segment's first batch, and then opens the file for the ring | The loop: creating a file and syncing its directory block |
+| Who starts a segment? | The loop, if a file can be reused (see below). The writer thread otherwise | Always the loop: creating a file and syncing its directory block |
 | What stops a killed node's write from landing after the next replay? | An open file description lock on the segment, which the write keeps alive. Every start waits for it, whatever its own setting | The data directory's lock: it ends with the descriptor table, but Linux tears a ring down asynchronously |
 | How does the compiler learn the path? | The warm-up's nodes submit their batches to `/dev/null` | The real node's idle writes, which are few |
 | How does a completion arrive? | `IORING_SETUP_COOP_TASKRUN`: at the end of any system call, without interrupting a busy loop | `DEFER_TASKRUN`, which needs a system call of its own |
@@ -65,6 +65,14 @@ costs 0.1 ms and saves half a core. The blocking writer's figure leaves out the 
 - Background appends of 20 or 90 MB/s seemed to delay 2 to 3% of arrivals by over 3 ms, and overwrites at most 0.1% on a quiet host. The share did not
   depend on the rate, and equals one stall of about 10 ms per trial. Each trial began by truncating nine files, on a disk mounted with `discard`, so the
   likely cause is [freeing blocks](../measurements/background-write-pacing.md), not appending. A block trace of 9 s of the peak had no discard.
+
+## Starting a segment on the loop
+
+The writer thread used to commit the first batch of every segment, and then opened, locked and evicted its file. In a run of 60 s at the peak that took 1.3 ms of CPU time, which is cold code, and
+0.7 ms in run queues, for each of about 160 segments. The node's log was blocked meanwhile, for longer than the timeout of a [commit round](commit-rounds.md). A [smaller log](log-size.md) doubles the number of segments.
+
+The thread now opens all files of the pool after the run's first batch, and is needed again only if the pool grows. That costs one more descriptor per file. By arithmetic it removes a pause
+of 2.3 ms from 0.14% of a node's time; the effect on a fill's p99 is too small for one run to show.
 
 ## Limit
 

@@ -16,7 +16,10 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.agrona.BufferUtil;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -27,8 +30,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Commits the batches of all of a node's loops through an io_uring of one loop, which saves waking a thread for each.
  *
- * <p>The first batch of a segment may have to create a file and sync its directory. The loop must not block, so it
- * delegates that batch to the {@link LogWriter}'s thread. Methods are called on the loop unless they say otherwise.
+ * <p>The loop must not block, so it delegates a batch that may need a new file to the {@link LogWriter}'s thread. That
+ * thread also opens every file of the pool, so the loop starts the other segments itself. Methods are called on the
+ * loop unless they say otherwise.
  */
 final class RingLogWriter implements LogSchedule, Closeable {
     /** Between the starts of two batches. A batch after a longer pause starts at once. */
@@ -46,7 +50,7 @@ final class RingLogWriter implements LogSchedule, Closeable {
         SUBMITTED,
         /** Part or all of the exported batch is unwritten, and nothing is in flight. */
         AWAITING_RETRY,
-        /** The writer thread owns the log, the ring and the file. */
+        /** The writer thread owns the log, the ring and the files. */
         DELEGATED,
         FAILED
     }
@@ -58,8 +62,8 @@ final class RingLogWriter implements LogSchedule, Closeable {
     private final IoUring ring;
     private final ResumableWrite write;
     private final UnsafeBuffer buffer;
+    private final Map<Path, DsyncFile> filesByPath = new HashMap<>();
     private @Nullable DsyncFile file;
-    private boolean mayUseDirectIo;
     private long batchStartNanos;
     private long retryNanos;
     private long holdEndNanos;
@@ -184,12 +188,16 @@ final class RingLogWriter implements LogSchedule, Closeable {
         }
         batchStartNanos = nowNanos;
         writeRequested = false;
-        if (log.isBatchFirstInSegment() || log.getBatchBytes() > BUFFER_BYTES) {
+        if (!log.canExportBatch() || log.getBatchBytes() > BUFFER_BYTES) {
             state = State.DELEGATED;
             writer.wakeThread();
             return;
         }
-        write.resetRange(log.exportBatch(buffer), buffer.addressOffset(), log.getBatchBytes());
+        long position = log.exportBatch(buffer);
+        if (position == 0) {
+            selectSegmentFile();
+        }
+        write.resetRange(position, buffer.addressOffset(), log.getBatchBytes());
         submitRemainder();
     }
 
@@ -211,7 +219,8 @@ final class RingLogWriter implements LogSchedule, Closeable {
     }
 
     /**
-     * Commits the delegated batch and opens its segment, or returns false if there is none. Call on the writer thread.
+     * Commits the delegated batch and opens the pool's new files, or returns false if there is none. Call on the writer
+     * thread.
      */
     boolean commitDelegatedBatch() throws IOException {
         if (state != State.DELEGATED) {
@@ -220,13 +229,8 @@ final class RingLogWriter implements LogSchedule, Closeable {
         log.writeCollectedBatch();
         log.syncBatch();
         writer.recordCommit(getNowNanos() - batchStartNanos);
-        Path path = pathResolver.apply(log.getSegmentPath());
-        if (file == null) {
-            mayUseDirectIo = BLOCK_BYTES % Files.getFileStore(path).getBlockSize() == 0;
-        }
-        closeFile();
-        file = new DsyncFile(path, mayUseDirectIo);
-        ring.setFile(file);
+        openPoolFiles();
+        selectSegmentFile();
         state = State.IDLE;
         loop.wake();
         return true;
@@ -236,13 +240,25 @@ final class RingLogWriter implements LogSchedule, Closeable {
     @Override
     public void close() throws IOException {
         ring.close();
-        closeFile();
+        for (DsyncFile poolFile : filesByPath.values()) {
+            poolFile.close();
+        }
+        filesByPath.clear();
     }
 
-    private void closeFile() throws IOException {
-        try (var _ = file) {
-            file = null;
+    private void openPoolFiles() throws IOException {
+        for (String poolPath : log.getPoolPaths()) {
+            Path path = pathResolver.apply(poolPath);
+            if (!filesByPath.containsKey(path)) {
+                boolean mayUseDirectIo = BLOCK_BYTES % Files.getFileStore(path).getBlockSize() == 0;
+                filesByPath.put(path, new DsyncFile(path, mayUseDirectIo));
+            }
         }
+    }
+
+    private void selectSegmentFile() {
+        file = Objects.requireNonNull(filesByPath.get(pathResolver.apply(log.getSegmentPath())));
+        ring.setFile(file);
     }
 
     private void reportFailure(IOException failure) {

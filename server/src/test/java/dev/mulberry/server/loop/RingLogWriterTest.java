@@ -89,6 +89,25 @@ class RingLogWriterTest {
     }
 
     @Test
+    void loopReusesSegmentsWithoutTheWriterThread() throws Exception {
+        int recordCount = 400;
+        try (Fixture fixture = new Fixture(SMALL_LOG_BYTES, Sockets.createIoHandlerFactory(), directory::resolve)) {
+            assumeTrue(fixture.usesRing);
+            fixture.commitRecord(0, 0, 100);
+            fixture.writer.stopThread();
+            for (int value = 1; value < recordCount; value++) {
+                fixture.log.release(0, fixture.appenders.getFirst().getDurablePosition() - (value % 100) * 104L);
+                fixture.commitRecord(0, value, 100);
+            }
+        }
+
+        assertThat(WriteAheadLog.listPaths(new LocalFileSystem(directory))).hasSize(16);
+        assertThat(replayValues())
+                .containsSequence(IntStream.range(300, recordCount).boxed().toList())
+                .endsWith(recordCount - 1);
+    }
+
+    @Test
     void holdDelaysEveryWriteButTheRequestedOne() throws Exception {
         try (Fixture fixture = new Fixture(LARGE_LOG_BYTES, Sockets.createIoHandlerFactory(), directory::resolve, 1)) {
             assumeTrue(fixture.usesRing);
@@ -195,8 +214,9 @@ class RingLogWriterTest {
 
     /** A second name for the segment's file tells the ring's descriptor from the writer thread's. */
     private Path createRingLink(String segmentPath) {
+        Path link = directory.resolve(segmentPath + ".ring");
         try {
-            return Files.createLink(directory.resolve(segmentPath + ".ring"), directory.resolve(segmentPath));
+            return Files.exists(link) ? link : Files.createLink(link, directory.resolve(segmentPath));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

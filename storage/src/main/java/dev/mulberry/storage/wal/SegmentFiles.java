@@ -82,17 +82,32 @@ final class SegmentFiles implements Closeable {
      * otherwise a new one that grows as it is written.
      */
     StorageFile acquireFile(long segmentNumber, long firstProtectedNumber) throws IOException {
-        boolean canReuseOldest = entries.getFirst().segmentNumber < firstProtectedNumber;
-        Entry entry = canReuseOldest ? entries.removeFirst() : createFile();
-        entries.addLast(new Entry(entry.path, entry.file, segmentNumber));
-        if (!canReuseOldest) {
-            entry.file.sync();
-            writeManifest();
+        if (canReuseOldestFile(firstProtectedNumber)) {
+            return reuseOldestFile(segmentNumber);
         }
+        Entry entry = createFile();
+        entries.addLast(new Entry(entry.path, entry.file, segmentNumber));
+        entry.file.sync();
+        writeManifest();
         return entry.file;
     }
 
-    /** Returns the path of the file that {@link #acquireFile} returned last. */
+    boolean canReuseOldestFile(long firstProtectedNumber) {
+        return entries.getFirst().segmentNumber < firstProtectedNumber;
+    }
+
+    /** Assigns the oldest file to a new segment, without I/O. Requires {@link #canReuseOldestFile}. */
+    StorageFile reuseOldestFile(long segmentNumber) {
+        Entry entry = entries.removeFirst();
+        entries.addLast(new Entry(entry.path, entry.file, segmentNumber));
+        return entry.file;
+    }
+
+    List<String> getRecordedPaths() {
+        return recordedPaths;
+    }
+
+    /** Returns the path of the newest segment's file. */
     String getNewestPath() {
         return entries.getLast().path;
     }

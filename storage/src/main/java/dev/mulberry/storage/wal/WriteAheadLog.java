@@ -238,22 +238,27 @@ public final class WriteAheadLog implements Closeable {
     }
 
     /**
-     * Returns whether the collected batch starts a segment. Its file may be new, so it cannot be exported. Writer only.
+     * Returns false if the collected batch is the first of this run or needs a new file. Either may change the
+     * {@linkplain #getPoolPaths pool}, which blocks. Writer only.
      */
-    public boolean isBatchFirstInSegment() {
-        return fileOffset == 0 || fileOffset + batch.getPaddedBytes() > segmentBytes;
+    public boolean canExportBatch() {
+        return fileOffset > 0 && (!isSegmentFull() || files.canReuseOldestFile(firstLiveSegmentNumber));
     }
 
     /**
      * Copies the collected batch to the start of {@code destination}, without I/O. The caller writes it durably to
      * {@link #getSegmentPath}, and then calls {@link #completeExportedBatch}. Writer only.
      *
-     * @return the batch's position in the file
+     * @return the batch's position in the file, which is 0 if the segment's path has changed
      */
     public long exportBatch(MutableDirectBuffer destination) {
         beginWriterStep(WriterState.COLLECTED);
-        if (isBatchFirstInSegment()) {
-            throw new IllegalStateException("batch " + batchNumber + " starts a segment, so it cannot be exported");
+        if (!canExportBatch()) {
+            throw new IllegalStateException("batch " + batchNumber + " may need a new file, so it cannot be exported");
+        }
+        if (isSegmentFull()) {
+            file = files.reuseOldestFile(segmentNumber + 1);
+            advanceSegment();
         }
         int position = fileOffset;
         destination.putBytes(0, batch.encode(segmentNumber, firstLiveSegmentNumber, batchNumber++), 0, getBatchBytes());
@@ -274,10 +279,15 @@ public final class WriteAheadLog implements Closeable {
         return files.getNewestPath();
     }
 
+    /** Returns the paths of all files that an exported batch can go to. Writer only. */
+    public List<String> getPoolPaths() {
+        return files.getRecordedPaths();
+    }
+
     /** Writes the collected batch. {@link #syncBatch} must follow. Writer only. */
     public void writeCollectedBatch() throws IOException {
         beginWriterStep(WriterState.COLLECTED);
-        if (fileOffset > 0 && isBatchFirstInSegment()) {
+        if (isSegmentFull()) {
             startNextSegment();
         }
         byte[] bytes = batch.encode(segmentNumber, firstLiveSegmentNumber, batchNumber++);
@@ -340,10 +350,20 @@ public final class WriteAheadLog implements Closeable {
         }
     }
 
+    /** Returns whether the collected batch must start the next segment. */
+    private boolean isSegmentFull() {
+        return fileOffset > 0 && fileOffset + batch.getPaddedBytes() > segmentBytes;
+    }
+
     private void startNextSegment() throws IOException {
         // If the new segment's first write tears, replay trusts the sealed segment's header. The file is therefore
-        // chosen by that header's first live number, not by the one computed below.
-        file = files.acquireFile(++segmentNumber, firstLiveSegmentNumber);
+        // chosen by that header's first live number, not by the one that advanceSegment computes.
+        file = files.acquireFile(segmentNumber + 1, firstLiveSegmentNumber);
+        advanceSegment();
+    }
+
+    private void advanceSegment() {
+        segmentNumber++;
         fileOffset = 0;
         // The positions include the batch that did not fit, which at worst pins the sealed segment a little longer.
         pins.addSealedSegment(lastPositionsByGroup);

@@ -20,7 +20,11 @@ final class LogFixture {
     long nextSerial;
 
     LogFixture(FileSystem disk) throws IOException {
-        log = WriteAheadLog.open(disk, SEGMENT_COUNT * SEGMENT_BYTES, (_, buffer, offset, length) -> {
+        this(disk, SEGMENT_BYTES);
+    }
+
+    LogFixture(FileSystem disk, long segmentBytes) throws IOException {
+        log = WriteAheadLog.open(disk, SEGMENT_COUNT * segmentBytes, (_, buffer, offset, length) -> {
             long serial = buffer.getLong(offset);
             assertThat(buffer.getLong(offset + length - Long.BYTES)).isEqualTo(~serial);
             replayedSerials.add(serial);

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import dev.mulberry.storage.FileSystem.OpenMode;
+import dev.mulberry.storage.StorageFile;
 import dev.mulberry.storage.file.LocalFileSystem;
 import dev.mulberry.storage.file.MemoryFileSystem;
 import java.io.IOException;
@@ -72,6 +74,54 @@ class WriteAheadLogTest {
 
         assertThat(run.log.isCheckpointOverdue(7)).isFalse();
         assertThat(run.appender.getFreeBytes()).isPositive();
+    }
+
+    @Test
+    void onlyTheFirstBatchAndThoseThatNeedANewFileCannotBeExported() throws IOException {
+        run.commitRecords(0, 1);
+        int batchCount = 1;
+        run.appendRecord(0, 100);
+        while (run.log.collectBatch() && run.log.canExportBatch()) {
+            UnsafeBuffer batch = new UnsafeBuffer(new byte[run.log.getBatchBytes()]);
+            long position = run.log.exportBatch(batch);
+            try (StorageFile file = disk.open(run.log.getSegmentPath(), OpenMode.DIRECT)) {
+                file.write(position, batch.byteArray(), 0, batch.capacity());
+                file.sync();
+            }
+            run.log.completeExportedBatch();
+            batchCount++;
+            run.appendRecord(0, 100);
+        }
+
+        assertThat(batchCount).isEqualTo(SEGMENT_COUNT * SEGMENT_BYTES / disk.getBlockBytes());
+        assertThatIllegalStateException().isThrownBy(() -> run.log.exportBatch(new UnsafeBuffer(new byte[512])));
+        LogFixture next = new LogFixture(disk);
+        assertThat(next.replayedSerials).isEqualTo(listSerials(0, batchCount));
+        next.appendRecord(0, 100);
+        next.log.collectBatch();
+        assertThat(next.log.canExportBatch()).isFalse();
+    }
+
+    /** The second half of each file then keeps the batches of the larger log. */
+    @Test
+    void logWhoseSizeIsHalvedKeepsEveryUnreleasedRecord() throws IOException {
+        MemoryFileSystem resizedDisk = new MemoryFileSystem();
+        LogFixture current = new LogFixture(resizedDisk, 2 * SEGMENT_BYTES);
+        for (int restart = 0; restart < 20; restart++) {
+            long firstUnreleasedSerial = 0;
+            for (int round = 0; round < 10; round++) {
+                firstUnreleasedSerial = current.nextSerial;
+                current.log.release(0, current.appender.getAppendedPosition());
+                current.commitRecords(0, 30 + restart);
+            }
+            LogFixture next = new LogFixture(resizedDisk);
+
+            assertThat(next.replayedSerials)
+                    .containsSequence(listSerials(firstUnreleasedSerial, current.nextSerial))
+                    .endsWith(current.nextSerial - 1);
+            assertThat(next.log.wasDamaged()).isFalse();
+            current = next;
+        }
     }
 
     @Test
