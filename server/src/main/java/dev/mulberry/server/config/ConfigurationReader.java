@@ -178,7 +178,7 @@ final class ConfigurationReader {
                 section.getBoolean("memory_holder", true),
                 heapMebibytes,
                 section.getInt("engine_mib", (int) NodeSettings.computeDefaultEngineSize(heapMebibytes), 64, 1 << 20),
-                section.getInt("log_mib", 1024, 64, 1 << 20),
+                section.getInt("log_mib", 512, 64, 1 << 20),
                 section.getBoolean("log_io_uring", true),
                 Duration.ofHours(section.getInt("history_retention_hours", 0, 0, 876_000)),
                 section.getBoolean("compress_history", false),

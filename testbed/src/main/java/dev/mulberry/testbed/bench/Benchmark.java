@@ -92,6 +92,7 @@ public record Benchmark(
                 .replicaCount(1)
                 .shardCount(4)
                 .nodeSetting("cores", "1")
+                .nodeSetting("log_mib", "64")
                 .build();
         Workload workload = new Workload(
                 WorkloadKind.BURSTY,

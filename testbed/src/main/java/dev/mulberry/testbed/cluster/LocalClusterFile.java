@@ -94,7 +94,7 @@ final class LocalClusterFile {
                 "heap_mib",
                 Integer.toString(Math.clamp(memoryMebibytes / 2 / shareCount, 384, maxHeapMebibytes)),
                 "log_mib",
-                coreCount == 1 ? "64" : "1024"));
+                coreCount == 1 ? "64" : "512"));
         // An earlier release refuses the key, which only a node that is started with `mulberry node` needs.
         if (options.initialClassPath().equals(JavaCommand.getCurrentClassPath())) {
             defaults.put("runtime_directory", '"' + RUNTIME_DIRECTORY_NAME + '"');
