@@ -101,6 +101,10 @@ final class Leader implements Role {
         return serving;
     }
 
+    boolean isTransferring() {
+        return transfer != null;
+    }
+
     int getHeldBytes() {
         return transfer == null ? 0 : transfer.getHeldBytes();
     }
@@ -332,6 +336,7 @@ final class Leader implements Role {
         }
         transfer.appendHeldCommands();
         transfer = null;
+        state.host.onLeadershipTransferFailed();
         earliestHandoverNanos = state.nowNanos + state.settings.electionTimeoutNanos();
         return RaftGroup.NO_DEADLINE;
     }

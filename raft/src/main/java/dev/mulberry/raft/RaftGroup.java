@@ -203,6 +203,14 @@ public final class RaftGroup {
         return state.getRole() instanceof Leader leader && leader.transferLeadership(targetId);
     }
 
+    /**
+     * Returns whether this replica is handing over, or was elected and does not serve yet. The group then takes no
+     * command until it has applied its log, so the host should do that first, and poll afterwards.
+     */
+    public boolean isChangingLeader() {
+        return state.getRole() instanceof Leader leader && (leader.isTransferring() || !leader.isServing());
+    }
+
     /** Adds a learner. Like each membership change, returns false unless this leader has committed the previous one. */
     public boolean addLearner(int nodeId) {
         Configuration configuration = getConfiguration();

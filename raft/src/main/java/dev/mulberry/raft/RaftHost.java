@@ -59,6 +59,9 @@ public interface RaftHost {
     /** Reports a change in whether this replica leads and has applied every entry of earlier terms. */
     void onLeadershipChanged(boolean servingLeader);
 
+    /** Reports that a handover has timed out, so that this replica goes on leading. */
+    default void onLeadershipTransferFailed() {}
+
     /**
      * Reports that the leader no longer retains the entries that this replica lacks. The host fetches a snapshot, makes
      * it durable and calls {@link RaftGroup#installSnapshot}. Repeated on every heartbeat until then.

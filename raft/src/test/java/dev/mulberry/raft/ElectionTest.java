@@ -1,15 +1,12 @@
 package dev.mulberry.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.mulberry.raft.RaftStatus.RoleName;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Durations are virtual, with a one-way delay of 0.1 ms and syncs of up to 0.5 ms. */
 class ElectionTest {
@@ -124,9 +121,6 @@ class ElectionTest {
 
     /** See journal/bugs/nodes/saturated-leader-keeps-leaderships.md. */
     @Test
-    @ExpectedToFail(
-            value = "a transfer times out unless the leader applies its whole log within two heartbeat intervals",
-            withExceptions = MultipleFailuresError.class)
     void leaderWithAConstantApplyBacklogTransfersItsLeadership() {
         TestNode leader = cluster.getNode(1);
         leader.applyPaused = true;
@@ -145,8 +139,8 @@ class ElectionTest {
         }
         leader.applyPaused = false;
 
-        int leaderId = cluster.awaitLeader().nodeId;
-        assertAll(() -> assertThat(leaderId).isEqualTo(2));
+        assertThat(cluster.awaitLeader().nodeId).isEqualTo(2);
+        assertThat(cluster.eventCounts).doesNotContainKey("transfer failed");
     }
 
     @Test
@@ -171,6 +165,7 @@ class ElectionTest {
         cluster.runUntil(() -> leader.group.getUnappliedBytes() == 0);
 
         assertThat(leader.commands).endsWith(firstId, secondId);
+        assertThat(cluster.eventCounts).containsEntry("transfer failed", 1);
     }
 
     @Test

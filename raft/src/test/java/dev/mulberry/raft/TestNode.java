@@ -190,6 +190,11 @@ final class TestNode implements RaftHost {
     }
 
     @Override
+    public void onLeadershipTransferFailed() {
+        cluster.countEvent("transfer failed");
+    }
+
+    @Override
     public void onSnapshotRequired(int leaderId) {
         TestNode source = cluster.getNode(leaderId);
         SnapshotMetadata metadata = snapshotBusy || !source.isRunning() ? null : source.group.checkpoint();

@@ -37,6 +37,12 @@ public final class Replica implements ApplyScheduler.Backlog {
     private static final int REPLAY_STEP_BYTES = 128 * 1024;
 
     /**
+     * The factor by which a replica's steps grow during a change of leader. On a saturated loop every shard has awaited
+     * entries, and with an equal share the change would stall its shard for seconds.
+     */
+    private static final int LEADER_CHANGE_STEP_FACTOR = 16;
+
+    /**
      * A burst of imports fills the history backlog of every replica for a moment, and a handover would only delay it.
      */
     private static final long HISTORY_BACKLOG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -328,9 +334,13 @@ public final class Replica implements ApplyScheduler.Backlog {
     }
 
     @Override
-    public void applyCommittedEntries(int stepBytes) {
-        if (!leader && !isFollowing()) {
-            // A new leader starts to serve once it has applied the entries of earlier terms.
+    public void applyCommittedEntries(int baseStepBytes) {
+        int stepBytes = baseStepBytes;
+        if (raftGroup.isChangingLeader()) {
+            stepBytes *= LEADER_CHANGE_STEP_FACTOR;
+            requestReplication();
+        } else if (!leader && !isFollowing()) {
+            // A leader that has repaired its history resumes once it has applied its proposals.
             requestReplication();
         }
         if (!hasEntriesForLoop()) {
@@ -463,7 +473,7 @@ public final class Replica implements ApplyScheduler.Backlog {
     private void scheduleCommittedEntries() {
         if (hasEntriesForLoop()) {
             // Without a serving leader, every client of the shard awaits these entries.
-            boolean awaited = leader ? awaitedEntries.hasCommittedEntry() : !isFollowing();
+            boolean awaited = leader ? awaitedEntries.hasCommittedEntry() || raftGroup.isChangingLeader() : !isFollowing();
             pipeline.getApplyScheduler().scheduleReplica(indexInHost, awaited);
         }
     }
@@ -547,6 +557,11 @@ public final class Replica implements ApplyScheduler.Backlog {
         public void onLeadershipChanged(boolean servingLeader) {
             raftServing = servingLeader;
             updateLeadership();
+        }
+
+        @Override
+        public void onLeadershipTransferFailed() {
+            incrementCounter("leadership_transfers_failed");
         }
 
         @Override
