@@ -23,6 +23,7 @@
       <choice name="diskSpaceLow">2</choice>
       <choice name="diskSpaceCritical">3</choice>
       <choice name="degraded" description="The sender should lead only if the alternative prefers not to">4</choice>
+      <choice name="warmingUp" description="The sender should lead only if no majority of the voters is warm">5</choice>
     </set>
     <set name="VoteFlags" encodingType="uint8">
       <choice name="preVote" description="Asks whether a vote in term + 1 would be granted">0</choice>

@@ -69,7 +69,7 @@ final class ElectionTimer {
         int rank = successors.isEmpty()
                 ? 0
                 : Math.floorMod(leaderNonce + successors.indexOf(state.nodeId), successors.size());
-        boolean fitToLead = state.isCaughtUp() && !state.avoidsLeading() && !state.degraded;
+        boolean fitToLead = state.isCaughtUp() && !state.avoidsLeading() && !state.degraded && !state.warmingUp;
         scheduleElectionNow();
         electionDeadlineNanos +=
                 rank * settings.electionStaggerNanos() + (fitToLead ? 0 : settings.heartbeatIntervalNanos());

@@ -34,6 +34,7 @@ final class FollowerProgress {
     private boolean caughtUp;
     private boolean preferNotToLead;
     private boolean degraded;
+    private boolean warmingUp;
     private DiskSpace diskSpace = DiskSpace.SUFFICIENT;
 
     FollowerProgress(ReplicaState state, int nodeId, long sentIndex) {
@@ -80,6 +81,15 @@ final class FollowerProgress {
         return degraded;
     }
 
+    boolean isWarmingUp() {
+        return warmingUp;
+    }
+
+    /** Returns whether this voter could take a share of the leaderships, even if it lags at the moment. */
+    boolean isWarmVoter() {
+        return voter && matchIndex > 0 && isResponsive() && !warmingUp && !preferNotToLead;
+    }
+
     void onDisconnected() {
         caughtUp = false;
     }
@@ -102,6 +112,7 @@ final class FollowerProgress {
         caughtUp = acknowledgement.flags().caughtUp();
         preferNotToLead = acknowledgement.flags().preferNotToLead();
         degraded = acknowledgement.flags().degraded();
+        warmingUp = acknowledgement.flags().warmingUp();
         if (acknowledgement.flags().diskSpaceCritical()) {
             diskSpace = DiskSpace.CRITICAL;
         } else {

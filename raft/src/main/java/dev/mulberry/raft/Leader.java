@@ -3,6 +3,7 @@ package dev.mulberry.raft;
 import dev.mulberry.raft.RaftStatus.RoleName;
 import dev.mulberry.raft.RaftStatus.WaitReason;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
@@ -40,6 +41,10 @@ final class Leader implements Role {
 
     private @Nullable LeadershipTransfer transfer;
     private long earliestHandoverNanos;
+
+    /** Whether a majority was warming up in this term. The last of them to finish then keeps its leaderships. */
+    private boolean startedWithMajority;
+
     private long promotionDeadlineNanos = RaftGroup.NO_DEADLINE;
 
     private Leader(ReplicaState state) {
@@ -130,6 +135,14 @@ final class Leader implements Role {
         return List.copyOf(nodeIds);
     }
 
+    /** Returns the voters to which {@link #transferLeadership} would hand over. */
+    List<Integer> getSuccessorIds() {
+        return Arrays.stream(followers)
+                .filter(this::isSuccessor)
+                .map(follower -> follower.nodeId)
+                .toList();
+    }
+
     /** Returns the last index that no responsive member still needs. */
     long getReplicatedIndex() {
         long index = log.getLastIndex();
@@ -165,14 +178,34 @@ final class Leader implements Role {
 
     boolean transferLeadership(int targetId) {
         FollowerProgress target = findFollower(targetId);
-        return target != null
-                && !target.isDegraded()
-                && target.getDiskSpace() == DiskSpace.SUFFICIENT
-                && startTransfer(target);
+        return target != null && isSuccessor(target) && startTransfer(target);
+    }
+
+    private boolean isSuccessor(FollowerProgress follower) {
+        return isFitToLead(follower) && !follower.isDegraded() && follower.getDiskSpace() == DiskSpace.SUFFICIENT;
+    }
+
+    private boolean isFitToLead(FollowerProgress follower) {
+        return follower.isFitToLead(upToDateIndex) && !(follower.isWarmingUp() && hasWarmMajority());
+    }
+
+    /** Without a warm majority a warm-up is ignored, because one node would otherwise lead every group. */
+    private boolean hasWarmMajority() {
+        long warmCount = Arrays.stream(followers).filter(FollowerProgress::isWarmVoter).count();
+        return warmCount + (state.warmingUp || state.preferNotToLead ? 0 : 1) >= majorityCount;
+    }
+
+    private boolean shouldHandOverForWarmUp() {
+        if (!state.warmingUp || startedWithMajority) {
+            return false;
+        }
+        long warmingCount = Arrays.stream(followers).filter(follower -> follower.isVoter() && follower.isWarmingUp()).count();
+        startedWithMajority = warmingCount + 1 >= majorityCount;
+        return hasWarmMajority();
     }
 
     private boolean startTransfer(FollowerProgress target) {
-        if (!serving || transfer != null || !target.isFitToLead(upToDateIndex)) {
+        if (!serving || transfer != null || !isFitToLead(target)) {
             return false;
         }
         transfer = new LeadershipTransfer(state, target);
@@ -315,7 +348,7 @@ final class Leader implements Role {
     }
 
     private long pollTransfer() {
-        if (transfer == null && (state.avoidsLeading() || state.degraded) && state.nowNanos >= earliestHandoverNanos) {
+        if (transfer == null && (state.avoidsLeading() || state.degraded || shouldHandOverForWarmUp()) && state.nowNanos >= earliestHandoverNanos) {
             handOverToAnyFollower(/* includesDegraded= */ false, DiskSpace.SUFFICIENT);
             if (state.avoidsLeading()) {
                 handOverToAnyFollower(/* includesDegraded= */ true, DiskSpace.SUFFICIENT);

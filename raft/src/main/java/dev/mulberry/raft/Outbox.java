@@ -63,6 +63,7 @@ final class Outbox {
                 .diskSpaceLow(state.diskSpace == DiskSpace.LOW)
                 .diskSpaceCritical(state.diskSpace == DiskSpace.CRITICAL)
                 .degraded(state.degraded)
+                .warmingUp(state.warmingUp)
                 .preferNotToLead(state.preferNotToLead);
         sendMessage(nodeId, acknowledgement.limit());
     }

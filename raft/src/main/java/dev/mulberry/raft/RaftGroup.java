@@ -166,6 +166,14 @@ public final class RaftGroup {
     }
 
     /**
+     * Sets whether this replica's code is not yet compiled. It then stands last in elections, and leaves leading to the
+     * other voters if a majority of them is warm.
+     */
+    public void setWarmingUp(boolean warmingUp) {
+        state.warmingUp = warmingUp;
+    }
+
+    /**
      * Sets this replica's disk space. If that is short, it avoids leading too, except that it accepts a handover from a
      * leader that {@linkplain #setPreferNotToLead prefers not to lead} and is short itself, or needs a follower that
      * is.
@@ -347,7 +355,8 @@ public final class RaftGroup {
                 awaitsWitness ? RaftStatus.WaitReason.RECOVERY_ANSWERS : role.getWaitReason(),
                 awaitsWitness ? List.of(state.registration.getWitnessId()) : role.getAwaitedNodeIds(),
                 state.recovery.isLogLost(),
-                getUpToDateNodeIds());
+                getUpToDateNodeIds(),
+                role instanceof Leader leader ? leader.getSuccessorIds() : List.of());
     }
 
     private List<Integer> getUpToDateNodeIds() {

@@ -11,6 +11,7 @@ import java.util.List;
  * @param awaitedNodeIds the nodes whose answer would end the wait
  * @param logLost whether the disk is known to be empty or damaged, so that attesting it may lose committed entries
  * @param upToDateNodeIds on a leader, the members, itself included, that respond and have recovered and caught up
+ * @param successorIds on a leader, the voters that would accept a handover
  */
 public record RaftStatus(
         RoleName role,
@@ -24,7 +25,8 @@ public record RaftStatus(
         WaitReason waitReason,
         List<Integer> awaitedNodeIds,
         boolean logLost,
-        List<Integer> upToDateNodeIds) {
+        List<Integer> upToDateNodeIds,
+        List<Integer> successorIds) {
 
     /** What a replica currently does. A learner is a follower that its configuration does not list as a voter. */
     public enum RoleName {

@@ -28,6 +28,7 @@ final class ReplicaState {
 
     boolean preferNotToLead;
     boolean degraded;
+    boolean warmingUp;
     DiskSpace diskSpace = DiskSpace.SUFFICIENT;
 
     /** False only while {@link #registry} is empty, so that the steady state does not touch it. */

@@ -11,6 +11,7 @@ import java.util.List;
  * @param upToDateNodeIds the members that keep up with the leader, and with the history that their site has fetched
  * @param completeNodeIds those of them that hold every event that any member holds
  * @param followingNodeIds the members that keep up with the leader, with or without the history
+ * @param successorIds the voters to which the leader would hand over
  * @param load a positive weight; see {@link LoadEstimator}
  * @param longTermLoad the same over a longer time, by which replicas are balanced
  */
@@ -21,6 +22,7 @@ record GroupView(
         List<Integer> upToDateNodeIds,
         List<Integer> completeNodeIds,
         List<Integer> followingNodeIds,
+        List<Integer> successorIds,
         long historyBytes,
         double load,
         double longTermLoad) {
@@ -32,6 +34,7 @@ record GroupView(
                 upToDateNodeIds,
                 completeNodeIds,
                 followingNodeIds,
+                successorIds,
                 historyBytes,
                 longTermLoad,
                 longTermLoad);

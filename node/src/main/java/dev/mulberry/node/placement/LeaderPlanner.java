@@ -40,9 +40,9 @@ final class LeaderPlanner {
         return steps;
     }
 
+    /** A move that the leader refuses would be planned again in every round, instead of one that it accepts. */
     private static Stream<Move> listMoves(SiteView site, GroupView group) {
-        return group.getUpToDateVoters().stream()
-                .filter(voterId -> site.getNode(voterId).acceptsWork())
+        return site.listSuccessorIds(group).stream()
                 .map(voterId -> new Move(group, group.leaderId(), voterId));
     }
 }

@@ -40,6 +40,7 @@ record NodeReport(
             List<Integer> voters,
             List<Integer> learners,
             List<Integer> upToDateNodeIds,
+            List<Integer> successorIds,
             long appliedBytes,
             long historyBytes) {
         static LedGroup of(ReplicaStatus status) {
@@ -50,6 +51,7 @@ record NodeReport(
                     raft.configuration().voters(),
                     raft.configuration().learners(),
                     raft.upToDateNodeIds(),
+                    raft.successorIds(),
                     status.appliedBytes(),
                     status.historyBytes());
         }

@@ -109,6 +109,7 @@ final class SiteMonitor {
                 selectMembers(group, reports, NodeReport::caughtUpGroups),
                 selectMembers(group, reports, NodeReport::completeGroups),
                 group.upToDateNodeIds(),
+                group.successorIds(),
                 group.historyBytes(),
                 load,
                 estimator.getLongTermLoad());

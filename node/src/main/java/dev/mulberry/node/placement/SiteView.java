@@ -57,6 +57,15 @@ record SiteView(Topology topology, List<NodeView> nodes, List<GroupView> groups,
                 || !group.members().learners().isEmpty();
     }
 
+    /** Returns the voters that could take over the leadership of {@code group}, the oldest first. */
+    List<Integer> listSuccessorIds(GroupView group) {
+        return group.getUpToDateVoters().stream()
+                .filter(voterId -> voterId != group.leaderId()
+                        && group.successorIds().contains(voterId)
+                        && getNode(voterId).acceptsWork())
+                .toList();
+    }
+
     boolean lacksVoters(GroupView group) {
         return group.members().voters().size() < getExpectedVoterCount(group);
     }
@@ -93,6 +102,7 @@ record SiteView(Topology topology, List<NodeView> nodes, List<GroupView> groups,
                             runningIds,
                             runningIds,
                             group.followingNodeIds(),
+                            runningIds,
                             group.historyBytes(),
                             group.load(),
                             group.longTermLoad());

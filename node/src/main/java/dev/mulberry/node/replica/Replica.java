@@ -361,6 +361,7 @@ public final class Replica implements ApplyScheduler.Backlog {
             snapshotFile.deleteIfUnreadable();
         }
         raftGroup.setDegraded(node.getHealth().isMissingSiteLinks());
+        raftGroup.setWarmingUp(node.getHealth().isWarmingUp());
         long nowNanos = host.getNowNanos();
         historyBacklogDeadlineNanos = getHistory().isBacklogged()
                 ? Math.min(historyBacklogDeadlineNanos, nowNanos + HISTORY_BACKLOG_TIMEOUT_NANOS)

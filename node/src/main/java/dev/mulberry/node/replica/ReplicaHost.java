@@ -296,7 +296,6 @@ public final class ReplicaHost implements Loop {
         memoryBudget.limitUnwrittenHistory();
         // Raft gets the disk space separately, because a node that lacks only that can take over from a drained leader.
         nodeHealthy = logProgresses
-                && !node.getHealth().isWarmingUp()
                 && node.getClockGuard().mayStamp();
         drainedReplicaCount = node.getHealth().isDraining()
                 ? Math.min(replicas.size(), drainedReplicaCount + DRAINED_REPLICAS_PER_TICK)

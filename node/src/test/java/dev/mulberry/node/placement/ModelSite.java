@@ -51,6 +51,7 @@ final class ModelSite {
     final List<Group> duplicateGroups = new ArrayList<>();
     final Set<Integer> stoppedNodeIds = new HashSet<>();
     final Set<Integer> fullDiskNodeIds = new HashSet<>();
+    final Set<Integer> warmingNodeIds = new HashSet<>();
     final Set<Integer> saturatedNodeIds = new HashSet<>();
     final Set<Integer> expiredCertificateNodeIds = new HashSet<>();
     final Set<Integer> incompleteNodeIds = new HashSet<>();
@@ -173,8 +174,9 @@ final class ModelSite {
         List<Integer> upToDateNodeIds = Stream.concat(group.voters.stream(), group.learners.stream())
                 .filter(this::isRunning)
                 .toList();
+        List<Integer> successorIds = group.voters.stream().filter(nodeId -> !warmingNodeIds.contains(nodeId)).toList();
         return new LedGroup(
-                group.id, 1, group.voters, group.learners, upToDateNodeIds, group.appliedBytes, HISTORY_BYTES);
+                group.id, 1, group.voters, group.learners, upToDateNodeIds, successorIds, group.appliedBytes, HISTORY_BYTES);
     }
 
     private void performStep(Step step) {
@@ -184,7 +186,7 @@ final class ModelSite {
         int minVoterCount = Math.min(group.voters.size(), topology.getReplicaCount());
         group.learners.removeAll(subject);
         switch (step.action()) {
-            case TRANSFER_LEADERSHIP -> group.leaderId = step.subjectId();
+            case TRANSFER_LEADERSHIP -> group.leaderId = warmingNodeIds.contains(step.subjectId()) ? group.leaderId : step.subjectId();
             case ADD_LEARNER -> group.learners.addAll(subject);
             case PROMOTE_LEARNER -> group.voters.addAll(subject);
             case REMOVE_MEMBER -> group.voters.removeAll(subject);
