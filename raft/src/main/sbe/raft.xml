@@ -16,6 +16,7 @@
       <choice name="atLogStart" description="The leader retains no entry at or before previousIndex">0</choice>
       <choice name="noRollback" description="Valid only if followerRecoveryEpoch is the receiver's">1</choice>
       <choice name="witnessed" description="The receiver is the leader's witness, and should make the leader its own">2</choice>
+      <choice name="majorityWaits" description="The group commits nothing until the receiver has caught up">3</choice>
     </set>
     <set name="AcknowledgementFlags" encodingType="uint8">
       <choice name="caughtUp" description="The sender has recovered and has little left to apply">0</choice>

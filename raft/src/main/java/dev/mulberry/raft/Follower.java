@@ -106,7 +106,7 @@ final class Follower implements Role {
             state.outbox.sendRejection(senderId, append);
             if (append.flags().atLogStart()) {
                 replicationWait = WaitReason.SNAPSHOT;
-                state.host.onSnapshotRequired(senderId);
+                state.host.onSnapshotRequired(senderId, append.flags().majorityWaits());
             }
         } else {
             replicationWait = WaitReason.NONE;

@@ -14,6 +14,9 @@ final class FollowerProgress {
     /** The unanswered heartbeats after which a member is not trusted with a handover or counted on for a drain. */
     private static final int MAX_HEARTBEATS_IN_FLIGHT = 2;
 
+    /** The inverse of the share of the retained log that a catch-up may use before it is urgent. */
+    private static final int RETENTION_DIVISOR = 4;
+
     final int nodeId;
     private final ReplicaState state;
     private final RaftLog log;
@@ -27,6 +30,9 @@ final class FollowerProgress {
 
     /** The durable index that the member acknowledged under the current nonce. Only this counts toward a commit. */
     private long matchIndex;
+
+    /** The end of the log when the member last took entries or was silent, which is when its catch-up began. */
+    private long catchUpStartIndex;
 
     /** Counted in heartbeats instead of time, so that a pause of the leader is not blamed on its followers. */
     private int unansweredHeartbeatCount;
@@ -43,6 +49,7 @@ final class FollowerProgress {
         this.sentIndex = sentIndex;
         log = state.log;
         windowIndex = sentIndex;
+        catchUpStartIndex = sentIndex;
     }
 
     boolean isVoter() {
@@ -67,6 +74,19 @@ final class FollowerProgress {
 
     boolean isResponsive() {
         return unansweredHeartbeatCount * state.settings.heartbeatIntervalNanos() < state.getElectionTimeoutNanos();
+    }
+
+    /** Returns whether the member takes no entries, because it lacks earlier ones. */
+    boolean isProbing() {
+        return probing;
+    }
+
+    /** Returns whether the log grows so fast that the member's snapshot may be obsolete once it is installed. */
+    boolean isOutpacedByLog() {
+        return probing
+                && (catchUpStartIndex < log.getBaseIndex()
+                        || log.countBytes(catchUpStartIndex, log.getLastIndex())
+                                > state.settings.maxRetainedBytes() / RETENTION_DIVISOR);
     }
 
     boolean isUpToDate(long requiredIndex) {
@@ -99,6 +119,9 @@ final class FollowerProgress {
     }
 
     void onHeartbeatInterval() {
+        if (!probing || !isResponsive()) {
+            catchUpStartIndex = log.getLastIndex();
+        }
         if (isResponsive()) {
             unansweredHeartbeatCount++;
         }
@@ -139,13 +162,13 @@ final class FollowerProgress {
         sentIndex = Math.max(Math.max(possibleMatch, matchIndex), log.getBaseIndex());
         windowIndex = Math.min(windowIndex, sentIndex);
         if (sentIndex < rejectedIndex) {
-            sendHeartbeat();
+            sendHeartbeat(/* majorityWaits= */ false);
         }
     }
 
-    void sendHeartbeat() {
+    void sendHeartbeat(boolean majorityWaits) {
         skipDiscardedEntries();
-        state.outbox.sendAppend(nodeId, sentIndex, sentIndex);
+        state.outbox.sendAppend(nodeId, sentIndex, sentIndex, majorityWaits);
     }
 
     /** Sends one batch if there is one and the window allows it. Returns whether another could follow. */
@@ -156,7 +179,7 @@ final class FollowerProgress {
         }
         long previousIndex = sentIndex;
         sentIndex = log.findBatchEnd(previousIndex, log.getLastIndex(), state.settings.maxBatchBytes());
-        state.outbox.sendAppend(nodeId, previousIndex, sentIndex);
+        state.outbox.sendAppend(nodeId, previousIndex, sentIndex, /* majorityWaits= */ false);
         return canSendEntries();
     }
 

@@ -168,6 +168,24 @@ final class Leader implements Role {
         return hasShortFollower && ampleCount < majorityCount;
     }
 
+    boolean isCatchUpUrgent(int nodeId) {
+        FollowerProgress follower = findFollower(nodeId);
+        return follower != null && (isAwaitedByMajority(follower) || follower.isOutpacedByLog());
+    }
+
+    private boolean isAwaitedByMajority(FollowerProgress lagging) {
+        if (!lagging.isVoter() || !lagging.isProbing()) {
+            return false;
+        }
+        int replicatingCount = 1;
+        for (FollowerProgress follower : followers) {
+            if (follower.isVoter() && follower.isResponsive() && !follower.isProbing()) {
+                replicatingCount++;
+            }
+        }
+        return replicatingCount < majorityCount || lagging.nodeId == state.registration.getRequiredVoterId();
+    }
+
     void propose(DirectBuffer command, int offset, int length) {
         if (transfer == null) {
             log.appendCommand(term, command, offset, length);
@@ -191,7 +209,8 @@ final class Leader implements Role {
 
     /** Without a warm majority a warm-up is ignored, because one node would otherwise lead every group. */
     private boolean hasWarmMajority() {
-        long warmCount = Arrays.stream(followers).filter(FollowerProgress::isWarmVoter).count();
+        long warmCount =
+                Arrays.stream(followers).filter(FollowerProgress::isWarmVoter).count();
         return warmCount + (state.warmingUp || state.preferNotToLead ? 0 : 1) >= majorityCount;
     }
 
@@ -199,7 +218,9 @@ final class Leader implements Role {
         if (!state.warmingUp || startedWithMajority) {
             return false;
         }
-        long warmingCount = Arrays.stream(followers).filter(follower -> follower.isVoter() && follower.isWarmingUp()).count();
+        long warmingCount = Arrays.stream(followers)
+                .filter(follower -> follower.isVoter() && follower.isWarmingUp())
+                .count();
         startedWithMajority = warmingCount + 1 >= majorityCount;
         return hasWarmMajority();
     }
@@ -309,7 +330,7 @@ final class Leader implements Role {
         boolean moreReady = false;
         for (FollowerProgress follower : followers) {
             if (heartbeatDue) {
-                follower.sendHeartbeat();
+                follower.sendHeartbeat(isAwaitedByMajority(follower));
             }
             moreReady |= follower.sendEntries();
         }
@@ -348,7 +369,9 @@ final class Leader implements Role {
     }
 
     private long pollTransfer() {
-        if (transfer == null && (state.avoidsLeading() || state.degraded || shouldHandOverForWarmUp()) && state.nowNanos >= earliestHandoverNanos) {
+        if (transfer == null
+                && (state.avoidsLeading() || state.degraded || shouldHandOverForWarmUp())
+                && state.nowNanos >= earliestHandoverNanos) {
             handOverToAnyFollower(/* includesDegraded= */ false, DiskSpace.SUFFICIENT);
             if (state.avoidsLeading()) {
                 handOverToAnyFollower(/* includesDegraded= */ true, DiskSpace.SUFFICIENT);

@@ -29,8 +29,11 @@ final class Outbox {
         header = codecs.header;
     }
 
-    /** Sends the entries after {@code previousIndex}, through {@code endIndex}. */
-    void sendAppend(int nodeId, long previousIndex, long endIndex) {
+    /**
+     * Sends the entries after {@code previousIndex}, through {@code endIndex}. {@code majorityWaits} says that the
+     * group cannot commit until the receiver has caught up.
+     */
+    void sendAppend(int nodeId, long previousIndex, long endIndex, boolean majorityWaits) {
         RaftLog log = state.log;
         AppendEncoder append = codecs.appendEncoder;
         append.wrapAndApplyHeader(buffer, 0, header)
@@ -43,6 +46,7 @@ final class Outbox {
                 .flags()
                 .clear()
                 .atLogStart(previousIndex == log.getBaseIndex())
+                .majorityWaits(majorityWaits)
                 .witnessed(nodeId == state.registration.getWitnessId())
                 .noRollback(!state.recovery.isRollbackPossible());
         sendMessage(nodeId, log.copyBatch(previousIndex, endIndex, buffer, append.limit()));

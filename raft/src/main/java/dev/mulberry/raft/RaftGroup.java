@@ -219,6 +219,14 @@ public final class RaftGroup {
         return state.getRole() instanceof Leader leader && (leader.isTransferring() || !leader.isServing());
     }
 
+    /**
+     * Returns whether this replica leads and must serve the snapshot and history of {@code nodeId} at full speed: the
+     * group cannot commit without it, or a slower transfer could outlast the retained log.
+     */
+    public boolean isCatchUpUrgent(int nodeId) {
+        return state.getRole() instanceof Leader leader && leader.isCatchUpUrgent(nodeId);
+    }
+
     /** Adds a learner. Like each membership change, returns false unless this leader has committed the previous one. */
     public boolean addLearner(int nodeId) {
         Configuration configuration = getConfiguration();

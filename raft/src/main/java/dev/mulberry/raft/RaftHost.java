@@ -65,8 +65,10 @@ public interface RaftHost {
     /**
      * Reports that the leader no longer retains the entries that this replica lacks. The host fetches a snapshot, makes
      * it durable and calls {@link RaftGroup#installSnapshot}. Repeated on every heartbeat until then.
+     *
+     * @param majorityWaits whether the group commits nothing meanwhile
      */
-    void onSnapshotRequired(int leaderId);
+    void onSnapshotRequired(int leaderId, boolean majorityWaits);
 
     /**
      * Reports that this replica was removed from the group and has dropped its log. The host resets its state machine

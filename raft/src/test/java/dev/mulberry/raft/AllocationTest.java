@@ -115,7 +115,7 @@ class AllocationTest {
         public void onLeadershipChanged(boolean servingLeader) {}
 
         @Override
-        public void onSnapshotRequired(int leaderId) {}
+        public void onSnapshotRequired(int leaderId, boolean majorityWaits) {}
 
         @Override
         public void onRemoved() {}

@@ -194,6 +194,18 @@ class ElectionTest {
     }
 
     @Test
+    void leaderThatPrefersNotToLeadHandsOverToAWarmingVoterIfNoMajorityIsWarm() {
+        cluster.getNode(2).group.setWarmingUp(true);
+        cluster.runForMillis(100);
+        assertThat(cluster.getNode(1).getStatus().successorIds()).containsExactly(3);
+
+        cluster.getNode(3).kill();
+        cluster.getNode(1).group.setPreferNotToLead(true);
+
+        assertThat(cluster.awaitLeaderOtherThan(1).nodeId).isEqualTo(2);
+    }
+
+    @Test
     void scenario08KeepsOneLeaderPerTermWithLateMessagesAndALostVote() {
         List<TestCluster.Message> lateMessages = cluster.holdMessages(message -> message.involves(1));
         long commandId = cluster.propose(cluster.getNode(1));

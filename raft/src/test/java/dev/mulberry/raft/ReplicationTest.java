@@ -87,6 +87,53 @@ class ReplicationTest {
     }
 
     @Test
+    void catchUpIsUrgentWhileTheMajorityWaitsForIt() {
+        startHungCatchUp(cluster.getNode(3));
+        assertThat(cluster.eventCounts).doesNotContainKey("snapshot awaited by majority");
+
+        cluster.getNode(2).kill();
+        cluster.runUntil(() -> cluster.eventCounts.containsKey("snapshot awaited by majority"));
+
+        assertThat(leader.group.isCatchUpUrgent(3)).isTrue();
+    }
+
+    @Test
+    void catchUpIsUrgentBeforeTheLeaderDiscardsTheEntriesThatFollowIt() {
+        TestNode follower = cluster.getNode(3);
+        startHungCatchUp(follower);
+
+        while (!leader.group.isCatchUpUrgent(3)) {
+            assertThat(leader.group.getRetainedBytes()).isLessThan(cluster.settings.maxRetainedBytes() / 3);
+            commitCommands(100);
+        }
+
+        follower.snapshotFetchHung = false;
+        cluster.commitEverywhere();
+        assertThat(leader.group.isCatchUpUrgent(3)).isFalse();
+    }
+
+    @Test
+    void catchUpIsUrgentIfTheHostTrimsTheEntriesThatFollowIt() {
+        startHungCatchUp(cluster.getNode(3));
+        commitCommands(100);
+
+        leader.group.trimRetainedEntries(0);
+
+        assertThat(leader.group.isCatchUpUrgent(3)).isTrue();
+    }
+
+    private void startHungCatchUp(TestNode follower) {
+        follower.kill();
+        cluster.runForMillis(1000);
+        commitCommands(500);
+        cluster.runForMillis(100);
+        follower.snapshotFetchHung = true;
+        follower.start();
+        cluster.runUntil(() -> cluster.eventCounts.containsKey("snapshot required"));
+        assertThat(leader.group.isCatchUpUrgent(follower.nodeId)).isFalse();
+    }
+
+    @Test
     void checkpointMakesAllEarlierRecordsObsolete() {
         cluster.isolate(1);
         cluster.propose(leader);

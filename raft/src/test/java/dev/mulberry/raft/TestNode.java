@@ -27,6 +27,7 @@ final class TestNode implements RaftHost {
     boolean paused;
     boolean diskHung;
     boolean logFull;
+    boolean snapshotFetchHung;
 
     /** A planted bug: the disk reports records as durable without syncing them. */
     boolean syncSkipped;
@@ -195,7 +196,11 @@ final class TestNode implements RaftHost {
     }
 
     @Override
-    public void onSnapshotRequired(int leaderId) {
+    public void onSnapshotRequired(int leaderId, boolean majorityWaits) {
+        if (snapshotFetchHung) {
+            cluster.countEvent(majorityWaits ? "snapshot awaited by majority" : "snapshot required");
+            return;
+        }
         TestNode source = cluster.getNode(leaderId);
         SnapshotMetadata metadata = snapshotBusy || !source.isRunning() ? null : source.group.checkpoint();
         if (metadata == null || metadata.index() <= group.getAppliedIndex()) {

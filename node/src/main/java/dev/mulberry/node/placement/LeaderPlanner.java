@@ -42,7 +42,6 @@ final class LeaderPlanner {
 
     /** A move that the leader refuses would be planned again in every round, instead of one that it accepts. */
     private static Stream<Move> listMoves(SiteView site, GroupView group) {
-        return site.listSuccessorIds(group).stream()
-                .map(voterId -> new Move(group, group.leaderId(), voterId));
+        return site.listSuccessorIds(group).stream().map(voterId -> new Move(group, group.leaderId(), voterId));
     }
 }

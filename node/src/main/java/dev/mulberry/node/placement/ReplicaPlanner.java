@@ -234,7 +234,8 @@ final class ReplicaPlanner {
     /** Returns false if no other voter can lead. */
     private boolean transferLeadership(GroupView group) {
         // The newest voter is listed last. Handing over to it moves the leadership along with the replica.
-        Optional<Integer> successorId = site.listSuccessorIds(group).reversed().stream().findFirst();
+        Optional<Integer> successorId =
+                site.listSuccessorIds(group).reversed().stream().findFirst();
         successorId.ifPresent(voterId -> steps.add(group.createStep(Action.TRANSFER_LEADERSHIP, voterId)));
         return successorId.isPresent();
     }

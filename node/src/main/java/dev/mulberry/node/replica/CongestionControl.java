@@ -76,7 +76,7 @@ final class CongestionControl {
         isWaiting = false;
     }
 
-    void onTimeout() {
+    void resetWindow() {
         windowPageCount = 1;
     }
 }

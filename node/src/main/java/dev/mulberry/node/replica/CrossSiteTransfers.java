@@ -38,7 +38,7 @@ public final class CrossSiteTransfers implements CrossSiteDownloads {
             int nodeId,
             SnapshotStore.ContentReader<Optional<T>> stateReader,
             Consumer<Optional<DonorState<Optional<T>>>> callback) {
-        if (replica.isFetchingSnapshot() || !host.hasTransferCapacity()) {
+        if (replica.isFetchingSnapshot() || !host.hasTransferCapacity(/* majorityWaits= */ false)) {
             return false;
         }
         int downloadNumber = ++downloadCount;

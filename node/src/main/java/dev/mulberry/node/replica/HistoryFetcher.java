@@ -53,10 +53,15 @@ final class HistoryFetcher {
         return pendingAttempt != null;
     }
 
-    /** Returns the members of the group and the sources at other sites. The last one to deliver a page comes first. */
+    /**
+     * Returns the members of the group and the sources at other sites. The last one to deliver a page comes first,
+     * except during a catch-up, whose urgency only the leader knows.
+     */
     List<Integer> listSourceIds() {
+        int firstSourceId =
+                replica.isFetchingSnapshot() ? replica.getRaftGroup().getLeaderId() : preferredSourceId;
         return Stream.concat(replica.getPeerIds().stream(), replica.getCrossSiteTransfers().getSourceIds().stream())
-                .sorted(Comparator.comparing(sourceId -> sourceId != preferredSourceId))
+                .sorted(Comparator.comparing(sourceId -> sourceId != firstSourceId))
                 .toList();
     }
 
@@ -68,7 +73,7 @@ final class HistoryFetcher {
         if (pendingAttempt != null) {
             rotation.recordTimeout(pendingAttempt);
             pendingAttempt = null;
-            congestion.onTimeout();
+            congestion.resetWindow();
         }
         HistoryRange lastRange = advancedRange;
         advancedRange = null;
@@ -93,6 +98,7 @@ final class HistoryFetcher {
     void stopFetching() {
         onProgress();
         congestion.stopTimer();
+        congestion.resetWindow();
     }
 
     void onStoredPage(int sourceId, long nowNanos) {

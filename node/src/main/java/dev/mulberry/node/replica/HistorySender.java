@@ -58,6 +58,10 @@ final class HistorySender {
         if (range.origin() == origin && pageEndIndexes.contains(range.fromIndex())) {
             pageEndIndexes.removeIf(endIndex -> endIndex <= range.fromIndex());
             toIndex = range.toIndex();
+            if (request.windowPageCount() == 1) {
+                // The peer expects no later page to be in flight. It has discarded those that followed its last fetch.
+                restartStream(range, servesArchive);
+            }
         } else {
             restartStream(range, /* includesArchive= */ false);
         }
@@ -94,10 +98,10 @@ final class HistorySender {
                 servesArchive && nextIndex <= getLog().getStartPosition().index();
         if (isArchived && !readingArchive) {
             readingArchive = true;
-            host.addTransferRead(this::startArchiveRead);
+            host.addTransferRead(replica, peerId, this::startArchiveRead);
         } else if (!isArchived && !reading) {
             reading = true;
-            host.addTransferRead(this::startRead);
+            host.addTransferRead(replica, peerId, this::startRead);
         }
     }
 

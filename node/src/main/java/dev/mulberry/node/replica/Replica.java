@@ -474,7 +474,8 @@ public final class Replica implements ApplyScheduler.Backlog {
     private void scheduleCommittedEntries() {
         if (hasEntriesForLoop()) {
             // Without a serving leader, every client of the shard awaits these entries.
-            boolean awaited = leader ? awaitedEntries.hasCommittedEntry() || raftGroup.isChangingLeader() : !isFollowing();
+            boolean awaited =
+                    leader ? awaitedEntries.hasCommittedEntry() || raftGroup.isChangingLeader() : !isFollowing();
             pipeline.getApplyScheduler().scheduleReplica(indexInHost, awaited);
         }
     }
@@ -566,8 +567,8 @@ public final class Replica implements ApplyScheduler.Backlog {
         }
 
         @Override
-        public void onSnapshotRequired(int leaderId) {
-            transfers.onSnapshotRequired(leaderId);
+        public void onSnapshotRequired(int leaderId, boolean majorityWaits) {
+            transfers.onSnapshotRequired(leaderId, majorityWaits);
         }
 
         @Override

@@ -43,11 +43,9 @@ public final class ReplicaHost implements Loop {
 
     private static final long DISK_HANG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_TRANSFER_COUNT = 4;
+    private static final int MAX_AWAITED_TRANSFER_COUNT = 2 * MAX_TRANSFER_COUNT;
 
-    /**
-     * With pages of 128 KiB, a loop serves 130 MB/s, and on a busy node 16 MB/s: twice the growth of history at 150,000
-     * orders/s.
-     */
+    /** With pages of 128 KiB, a loop serves 130 MB/s as background work, and on a busy node 16 MB/s. */
     private static final int ROWS_PER_TRANSFER_READ = 4096;
 
     /** The cost of a read whose page {@code bufferScale} has made very small. */
@@ -176,9 +174,13 @@ public final class ReplicaHost implements Loop {
         checkpointer = new Checkpointer(log, appender, replicas, node);
     }
 
-    /** Returns whether another replica may start to fetch a snapshot. The limit paces the rebuild of a whole node. */
-    boolean hasTransferCapacity() {
-        return replicas.stream().filter(Replica::isFetchingSnapshot).count() < MAX_TRANSFER_COUNT;
+    /**
+     * Returns whether another replica may start to fetch a snapshot. The limit paces the rebuild of a whole node. It is
+     * higher if {@code majorityWaits}, so that a stalled shard does not queue behind throttled transfers.
+     */
+    boolean hasTransferCapacity(boolean majorityWaits) {
+        return replicas.stream().filter(Replica::isFetchingSnapshot).count()
+                < (majorityWaits ? MAX_AWAITED_TRANSFER_COUNT : MAX_TRANSFER_COUNT);
     }
 
     /** Returns the number of replicas that are fetching a snapshot or history. */
@@ -186,8 +188,16 @@ public final class ReplicaHost implements Loop {
         return (int) replicas.stream().filter(Replica::isDownloading).count();
     }
 
-    /** Starts the read of a page for a peer within the background share. The caller bounds its waiting reads. */
-    void addTransferRead(Runnable read) {
+    /**
+     * Starts the read of a page of {@code replica} for {@code peerId}: at once if that peer's catch-up is urgent, and
+     * otherwise within the background share. The caller bounds its waiting reads.
+     */
+    void addTransferRead(Replica replica, int peerId, Runnable read) {
+        if (replica.getRaftGroup().isCatchUpUrgent(peerId)) {
+            replica.incrementCounter("transfer_pages_urgent");
+            read.run();
+            return;
+        }
         int rowCount = node.getSettings().scaleSize(ROWS_PER_TRANSFER_READ, MIN_ROWS_PER_TRANSFER_READ);
         backgroundScheduler.addJob(BackgroundWork.STATE_TRANSFER.getOwnerId(), () -> {
             backgroundScheduler.spendRows(BackgroundWork.computeCost(rowCount, loop.getLoadPressure()));
@@ -295,8 +305,7 @@ public final class ReplicaHost implements Loop {
         memoryBudget.limitRetainedEntries();
         memoryBudget.limitUnwrittenHistory();
         // Raft gets the disk space separately, because a node that lacks only that can take over from a drained leader.
-        nodeHealthy = logProgresses
-                && node.getClockGuard().mayStamp();
+        nodeHealthy = logProgresses && node.getClockGuard().mayStamp();
         drainedReplicaCount = node.getHealth().isDraining()
                 ? Math.min(replicas.size(), drainedReplicaCount + DRAINED_REPLICAS_PER_TICK)
                 : 0;

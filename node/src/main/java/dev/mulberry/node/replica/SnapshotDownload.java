@@ -82,7 +82,7 @@ final class SnapshotDownload {
             return Loop.NO_DEADLINE;
         }
         if (nowNanos >= requestDeadlineNanos) {
-            congestion.onTimeout();
+            congestion.resetWindow();
             requestedChunkCount = 0;
             requestDeadlineNanos = Loop.NO_DEADLINE;
         }

@@ -116,8 +116,8 @@ final class StateTransfers {
         }
     }
 
-    void onSnapshotRequired(int leaderId) {
-        if (fetcher == null && host.hasTransferCapacity()) {
+    void onSnapshotRequired(int leaderId, boolean majorityWaits) {
+        if (fetcher == null && host.hasTransferCapacity(majorityWaits)) {
             fetcher = new SnapshotFetcher(replica, snapshotFile, history);
         }
         if (fetcher != null) {

@@ -54,7 +54,7 @@ final class TransferServer {
 
     private void queueChunk(ChunkRequest request) {
         if (queuedChunks.add(request)) {
-            host.addTransferRead(() -> {
+            host.addTransferRead(replica, request.peerId(), () -> {
                 queuedChunks.remove(request);
                 sendChunk(request.peerId(), request.fileOffset());
             });

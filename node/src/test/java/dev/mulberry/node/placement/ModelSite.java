@@ -174,9 +174,18 @@ final class ModelSite {
         List<Integer> upToDateNodeIds = Stream.concat(group.voters.stream(), group.learners.stream())
                 .filter(this::isRunning)
                 .toList();
-        List<Integer> successorIds = group.voters.stream().filter(nodeId -> !warmingNodeIds.contains(nodeId)).toList();
+        List<Integer> successorIds = group.voters.stream()
+                .filter(nodeId -> !warmingNodeIds.contains(nodeId))
+                .toList();
         return new LedGroup(
-                group.id, 1, group.voters, group.learners, upToDateNodeIds, successorIds, group.appliedBytes, HISTORY_BYTES);
+                group.id,
+                1,
+                group.voters,
+                group.learners,
+                upToDateNodeIds,
+                successorIds,
+                group.appliedBytes,
+                HISTORY_BYTES);
     }
 
     private void performStep(Step step) {
@@ -186,7 +195,8 @@ final class ModelSite {
         int minVoterCount = Math.min(group.voters.size(), topology.getReplicaCount());
         group.learners.removeAll(subject);
         switch (step.action()) {
-            case TRANSFER_LEADERSHIP -> group.leaderId = warmingNodeIds.contains(step.subjectId()) ? group.leaderId : step.subjectId();
+            case TRANSFER_LEADERSHIP ->
+                group.leaderId = warmingNodeIds.contains(step.subjectId()) ? group.leaderId : step.subjectId();
             case ADD_LEARNER -> group.learners.addAll(subject);
             case PROMOTE_LEARNER -> group.voters.addAll(subject);
             case REMOVE_MEMBER -> group.voters.removeAll(subject);

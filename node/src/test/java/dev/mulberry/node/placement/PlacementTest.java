@@ -25,6 +25,16 @@ class PlacementTest {
         assertThat(site.runForSeconds(SETTLE_SECONDS)).isEmpty();
     }
 
+    @Test
+    void nodeThatRefusesLeadershipsDoesNotBlockTheMovesToAnother() {
+        ModelSite site = new ModelSite(3, 3);
+        site.groups.forEach(group -> group.leaderId = 1);
+        site.warmingNodeIds.add(3);
+
+        assertThat(site.runForSeconds(60)).noneMatch(step -> step.subjectId() == 3);
+        assertThat(site.getPlacements().get(1).leaderCount()).isGreaterThan(28);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {3, 6, 16})
     void otherShardsMakeRoomForAHotShard(int nodeCount) {

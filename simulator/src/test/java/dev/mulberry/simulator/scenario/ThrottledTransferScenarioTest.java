@@ -1,7 +1,6 @@
 package dev.mulberry.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.mulberry.client.model.Order;
 import dev.mulberry.node.runtime.NodeSettings;
@@ -17,12 +16,10 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /**
- * A busy leader serves snapshots and history at an eighth of the rate, whatever depends on them. Each test first
- * applies its fault to an idle leader, as a control. All times are virtual. See
+ * A busy leader throttles snapshots and history, unless a majority waits for them or the log outpaces them. Each test
+ * first applies its fault to an idle leader, as a control. All times are virtual. See
  * journal/bugs/nodes/majority-waits-for-throttled-transfer.md and journal/bugs/nodes/follower-never-catches-up.md.
  */
 class ThrottledTransferScenarioTest extends Scenario {
@@ -43,24 +40,18 @@ class ThrottledTransferScenarioTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a transfer is throttled even if the group cannot commit without it",
-            withExceptions = MultipleFailuresError.class)
     void transferThatTheMajorityNeedsIsAsFastFromABusyLeader() {
         int idleMillis = measureOutageMillis(0);
         int busyMillis = measureOutageMillis(1);
-        assertAll(() -> assertThat(busyMillis).isLessThan(idleMillis * 3 / 2));
+        assertThat(busyMillis).isLessThan(idleMillis * 3 / 2);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the throttled rate of a transfer has no minimum relative to the growth of the log",
-            withExceptions = MultipleFailuresError.class)
     void followerOfABusyLeaderCatchesUpUnderLoad() {
         assertThat(measureCatchUpMillis(0)).isLessThan(CATCH_UP_TIMEOUT_MILLIS / 2);
 
         int busyMillis = measureCatchUpMillis(1);
-        assertAll(() -> assertThat(busyMillis).isLessThan(CATCH_UP_TIMEOUT_MILLIS));
+        assertThat(busyMillis).isLessThan(CATCH_UP_TIMEOUT_MILLIS);
     }
 
     /** Returns the time until a lagging follower has the log, while the only other follower is paused. */

@@ -1,0 +1,20 @@
+# A restart puts all leaderships on one node
+
+An independent tester (a model) restarted nine machines under 150,000 orders/s. One node then led 63 of its site's 65 groups, and the site refused up to a third of its orders.
+
+**Cause.** A node that warmed up preferred not to lead, like one with a bad clock. So the first node to finish its warm-up got every leadership at once.
+The way back was blocked in two ways. [Handovers failed](saturated-leader-keeps-leaderships.md) on that node. And, found by reading, the planner did not know whom a leader would
+refuse: it planned both moves of each round toward the node that still warmed up, and so none toward a second warm one.
+
+**Fix.** Raft has a flag of its own for the warm-up. It counts only while a majority of the group's voters is warm, so a single restarted node still leads nothing until it is warm.
+A leader that has warmed up together with a majority keeps its group. Leaders report the voters that they would accept, and the planner chooses among those.
+
+**Not chosen.** Without the second rule, the last node to finish would give up its third of the leaderships seconds before it is warm, and get them back later. Never handing over for a
+warm-up would leave shards on a node that started a minute after the others.
+
+**Cost.** While two of three nodes warm up, their shards run on code that is still being compiled. One flag in acknowledgements and one field in the survey are new, both inside a site.
+
+**Tests.** `WarmUpScenarioTest`, `PlacementTest.nodeThatRefusesLeadershipsDoesNotBlockTheMovesToAnother` and `ElectionTest.leaderThatPrefersNotToLeadHandsOverToAWarmingVoterIfNoMajorityIsWarm`.
+
+The tester's script waited for the concentration as its set-up, which no longer happens. A copy produces it with a drain and the restart of a second node, and keeps the load and the verdict.
+A second script has the old set-up as its verdict.
