@@ -48,7 +48,24 @@ record SiteView(Topology topology, List<NodeView> nodes, List<GroupView> groups,
     }
 
     int getExpectedVoterCount(GroupView group) {
-        return group.isShard() ? replicaCount() : topology.computeVoterCount(group.group(), listRemainingNodeIds());
+        return group.isShard()
+                ? replicaCount()
+                : topology.computeVoterCount(group.group(), listVoterCandidateIds(group));
+    }
+
+    /**
+     * Returns the nodes on which {@code group} could have its voters now. A group that counted on any other would stop
+     * growing at an even number of voters, which is less available than the odd number below. One that has grown keeps
+     * its silent members, like a shard.
+     */
+    private List<Integer> listVoterCandidateIds(GroupView group) {
+        boolean hasGrown = group.members().voters().size() > replicaCount();
+        return nodes.stream()
+                .filter(node -> group.members().isMember(node.nodeId())
+                        ? !node.needsEvacuation() && (hasGrown || !node.isDown())
+                        : node.acceptsRepair())
+                .map(NodeView::nodeId)
+                .toList();
     }
 
     /** Returns whether one of the group's replicas is being replaced, added or removed. */

@@ -1,15 +1,12 @@
 package dev.mulberry.node.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
+import dev.mulberry.node.runtime.Topology;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class ControlGroupSizeTest {
     @ParameterizedTest
@@ -58,9 +55,6 @@ class ControlGroupSizeTest {
 
     /** See journal/bugs/nodes/listed-node-leaves-four-control-voters.md. */
     @Test
-    @ExpectedToFail(
-            value = "the group grows toward five voters although the fifth node has never answered",
-            withExceptions = MultipleFailuresError.class)
     void groupSurvivesAZoneLossWhileAListedFifthNodeIsNotInstalled() {
         ModelSite site = new ModelSite("xyzx", 3);
         site.runForSeconds(100);
@@ -70,8 +64,31 @@ class ControlGroupSizeTest {
         site.setZones("xyzxy");
         site.runForSeconds(100);
 
-        Optional<String> criticalZone = site.surveySite().zones().findCriticalZone(getVoters(site));
-        assertAll(() -> assertThat(criticalZone).isEmpty());
+        assertThat(site.surveySite().zones().findCriticalZone(getVoters(site))).isEmpty();
+
+        site.stoppedNodeIds.clear();
+        site.runForSeconds(100);
+        assertThat(getVoters(site)).hasSize(5);
+    }
+
+    @Test
+    void groupDoesNotGrowWhileTheFifthNodeTakesNoReplica() {
+        ModelSite site = new ModelSite(4, 3);
+        site.fullDiskNodeIds.add(5);
+        site.setNodeCount(5);
+
+        assertThat(site.runForSeconds(100)).noneMatch(step -> step.group() == Topology.CONTROL_GROUP);
+    }
+
+    @Test
+    void groupOfFourVotersShrinksIfTheFifthNodeStops() {
+        ModelSite site = new ModelSite(5, 3);
+        getVoters(site).remove(Integer.valueOf(5));
+        site.stoppedNodeIds.add(5);
+
+        site.runForSeconds(100);
+
+        assertThat(getVoters(site)).hasSize(3);
     }
 
     @Test
