@@ -39,8 +39,8 @@ class WarmUpScenarioTest extends Scenario {
     void onlyWarmNodeSharesItsLeadershipsWithTwoThatWarmUp() {
         restartNodes(nodes.subList(1, 3));
 
-        simulation.runUntil(
-                "every node leads", () -> countLeaderships().stream().allMatch(count -> count >= 2));
+        runForMillis(13_000);
+        assertThat(countLeaderships()).allMatch(count -> count >= 2);
     }
 
     @Test
