@@ -5,7 +5,6 @@ import static dev.mulberry.engine.TestSite.INSTRUMENT;
 import static dev.mulberry.engine.TestSite.PRICE;
 import static dev.mulberry.engine.TestSite.TRADER;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.mulberry.engine.command.OrderCommandDecoder;
 import dev.mulberry.engine.ledger.Request;
@@ -13,8 +12,8 @@ import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A request is a repeat only if all of its arguments are equal. */
 class ReusedIdTest {
@@ -33,9 +32,10 @@ class ReusedIdTest {
         assertThat(site.duplicateIndexes).isEmpty();
     }
 
-    @Test
-    void aRepeatIsRecognizedAcrossTheUpgrade() {
-        for (int rulesVersion = 4; rulesVersion <= 5; rulesVersion++) {
+    @ParameterizedTest
+    @CsvSource({"4, 5", "4, 7", "6, 7"})
+    void aRepeatIsRecognizedAcrossTheUpgrade(int oldRulesVersion, int newRulesVersion) {
+        for (int rulesVersion : new int[] {oldRulesVersion, newRulesVersion}) {
             site.rulesVersion = rulesVersion;
             sendPost(2_000);
             sendOrder(250, 5);
@@ -46,18 +46,20 @@ class ReusedIdTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
     void otherArgumentsWithTheSameFingerprintAreRefused() {
         long quantity = 10;
         do {
             quantity++;
         } while (((hashOrder(quantity) ^ hashOrder(10)) & 0xF_FFFF) != 0);
         sendOrder(250, 5);
+        site.restartFromSnapshot();
 
         site.commit(
                 site.commands.writeOrder(TRADER, 2, INSTRUMENT, Side.BUY, TimeInForce.IOC, PRICE, quantity, 0, 250, 5));
+        sendOrder(250, 5);
 
-        assertAll(() -> assertThat(site.refusals).containsExactly(Reason.REQUEST_ID_REUSED));
+        assertThat(site.refusals).containsExactly(Reason.REQUEST_ID_REUSED);
+        assertThat(site.duplicateIndexes).hasSize(1);
     }
 
     private static long hashOrder(long quantity) {

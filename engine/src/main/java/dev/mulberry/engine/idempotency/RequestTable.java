@@ -50,6 +50,9 @@ public final class RequestTable {
     /** Rules version 4 ignores the lower half of a floor of at least {@link #MIN_CLOCK_ID}. */
     private static final int WHOLE_FLOOR_RULES_VERSION = 5;
 
+    /** From this version, an entry's tag extends the fingerprint of its arguments from 20 to 46 bits. */
+    private static final int TAG_RULES_VERSION = 7;
+
     /** An idle table keeps up to this many expired entries beyond its minimum. */
     private static final int IDLE_SURPLUS_COUNT = 4096;
 
@@ -213,7 +216,9 @@ public final class RequestTable {
         if (value == TOMBSTONE || value == UNSENT_TOMBSTONE) {
             return mayHaveRunAtPredecessor(accountId, requestId) ? Status.EVICTED : Status.CANCELLED;
         }
-        return ((value ^ argumentHash) & FINGERPRINT_MASK) == 0 ? Status.DUPLICATE : Status.ID_REUSED;
+        boolean hasOtherArguments = ((value ^ argumentHash) & FINGERPRINT_MASK) != 0
+                || entries.hasOtherTag(RequestRows.packIds(accountId, instrumentId), requestId, argumentHash);
+        return hasOtherArguments ? Status.ID_REUSED : Status.DUPLICATE;
     }
 
     /**
@@ -268,11 +273,14 @@ public final class RequestTable {
     }
 
     public void addRequest(int accountId, long requestId, int instrumentId, long argumentHash, long firstEventIndex) {
-        appendEntry(
-                accountId,
-                requestId,
-                instrumentId,
-                (firstEventIndex << FINGERPRINT_BITS) | (argumentHash & FINGERPRINT_MASK));
+        long value = (firstEventIndex << FINGERPRINT_BITS) | (argumentHash & FINGERPRINT_MASK);
+        if (controls.getRulesVersion() < TAG_RULES_VERSION) {
+            appendEntry(accountId, requestId, instrumentId, value);
+        } else {
+            prepareAppend(accountId, requestId);
+            entries.appendWithTag(
+                    RequestRows.packIds(accountId, instrumentId), requestId, value, getEntryTime(), argumentHash);
+        }
     }
 
     /** Makes sure that no unknown request of the account with {@code requestId} ever runs. */
@@ -417,6 +425,11 @@ public final class RequestTable {
     }
 
     private void appendEntry(int accountId, long requestId, int instrumentId, long value) {
+        prepareAppend(accountId, requestId);
+        entries.append(RequestRows.packIds(accountId, instrumentId), requestId, value, getEntryTime());
+    }
+
+    private void prepareAppend(int accountId, long requestId) {
         evictExpired(
                 controls.getRulesVersion() < IDLE_EVICTION_RULES_VERSION
                         ? RecentTable.BATCH_SIZE
@@ -425,7 +438,6 @@ public final class RequestTable {
             evictOldest(count < MAX_RENEWALS_PER_APPEND);
         }
         raiseHighestId(accountId, requestId);
-        entries.append(RequestRows.packIds(accountId, instrumentId), requestId, value, getEntryTime());
         meter.addRequests(accountId, 1);
     }
 
