@@ -12,7 +12,7 @@ but arrives after the logon, and a stream that starts promptly delivers it.
 | **Cut the local log by timestamp, and the others at its last `IMPORTED` event before that cut** | Chosen: the log already records what the site had |
 
 **Cost.** A log reads only forwards, so the search goes back in doubling windows, as far as the last import. Imports that a shard could not acknowledge before
-the logon, because it could not stamp, are delivered too, unless [the gateway had them](late-stream-repeats-unacknowledged-imports.md).
+the logon, because it could not stamp, need [a record of their own](late-stream-repeats-unacknowledged-imports.md).
 
 **What remains.** An event is stamped when it is proposed. If the leader then loses its majority, the entry can commit at the end of the outage, after the logon, with a
 timestamp before it. A late stream omits it. No log records when an entry was committed, and neither remedy is built:

@@ -63,6 +63,19 @@ public final class ClockGuard {
                 : Math.min(referenceNanos, timeSource.getWallNanos());
     }
 
+    /** Returns wall time, moved into the range in which reference time lies, however wide, if there is an estimate. */
+    public long readClampedWallNanos() {
+        TimeEstimate estimate = getReferenceEstimate();
+        if (estimate == null) {
+            return timeSource.getWallNanos();
+        }
+        TimeEstimate now = estimate.advanceTo(timeSource.getRawMonotonicNanos());
+        return Math.clamp(
+                timeSource.getWallNanos(),
+                now.timeNanos() - now.uncertaintyNanos(),
+                now.timeNanos() + now.uncertaintyNanos());
+    }
+
     /** Returns a wall reading that passed the clock check, or {@link HybridTimestamp#UNSTAMPED}. Call it per batch. */
     public long readCheckedWallNanos() {
         long wallNanos = tryReadWallNanos();

@@ -28,6 +28,7 @@ import dev.mulberry.engine.request.RemoteRequests;
 import dev.mulberry.engine.request.RequestHandlers;
 import dev.mulberry.engine.request.RequestIntake;
 import dev.mulberry.engine.request.RequestScheduler;
+import dev.mulberry.engine.site.ImportArrivals;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.engine.site.Sites;
 import java.nio.ByteOrder;
@@ -139,6 +140,9 @@ final class EntryProcessor {
         if (idleUntilNanos <= nowNanos && hasCompleteControls()) {
             runBackgroundWork();
             idleUntilNanos = computeDueNanos();
+        }
+        if (log.isAcknowledgementDue() && state.controls().getRulesVersion() >= ImportArrivals.FIRST_RULES_VERSION) {
+            state.importArrivals().recordImports(state.clock().getLatestTimeNanos());
         }
         state.frontierSamples().recordFrontier(state.controls().getRulesVersion());
         listener.onEntryWork(budget.getInputCount(), state.budget().getSpentRowCount());

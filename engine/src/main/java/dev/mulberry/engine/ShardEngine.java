@@ -208,6 +208,11 @@ public final class ShardEngine {
         return state.logs().getImportedIndex(site, origin);
     }
 
+    /** Returns how much of the log of {@code origin} this site had at {@code timeNanos} without an IMPORTED event. */
+    public long findUnacknowledgedIndex(int origin, long timeNanos) {
+        return state.importArrivals().findImportedIndex(origin, timeNanos);
+    }
+
     /** Returns the last index of {@code origin} that two sites are known to have committed. */
     public long getConfirmedIndex(int origin) {
         return state.logs().getConfirmedIndex(origin);

@@ -37,6 +37,7 @@ class SiteSnapshotTest {
             "forecastPolicy",
             "frontierSamples",
             "heldPostings",
+            "importArrivals",
             "instrumentControls",
             "lifecycle",
             "limitDays",

@@ -6,6 +6,7 @@ import dev.mulberry.engine.settings.EngineSettings;
 import dev.mulberry.engine.site.Contacts;
 import dev.mulberry.engine.site.Controls;
 import dev.mulberry.engine.site.FrontierSamples;
+import dev.mulberry.engine.site.ImportArrivals;
 import dev.mulberry.engine.site.Membership;
 import dev.mulberry.engine.site.OriginLogs;
 import dev.mulberry.engine.site.ShardClock;
@@ -33,6 +34,7 @@ public record ShardState(
         Withdrawals withdrawals,
         RecentTransfers recentTransfers,
         FrontierSamples frontierSamples,
+        ImportArrivals importArrivals,
         Busts busts,
         Allowances allowances,
         WorkBudget budget) {
@@ -67,6 +69,7 @@ public record ShardState(
                 new Withdrawals(store, cancelScopes, postings, controls, settings),
                 new RecentTransfers(store, logs, membership),
                 new FrontierSamples(store, clock, logs, membership, site, settings.siteCount()),
+                new ImportArrivals(store, logs, site),
                 new Busts(store),
                 new Allowances(store, clock, controls, membership, settings),
                 budget);

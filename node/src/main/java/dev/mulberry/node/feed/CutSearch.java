@@ -36,11 +36,13 @@ final class CutSearch {
     /**
      * Finds the cut of what {@code site} had logged or imported at {@code timestamp}. An event of another origin can
      * arrive long after its own timestamp, so it counts as earlier only if an earlier IMPORTED event of {@code site}
-     * names it, or if it is archived.
+     * names it, if the engine has recorded its earlier arrival, or if it is archived.
      */
     void findAtArrivalTimestamp(int site, long timestamp) {
         findLastIndex(site, timestamp, 1, index -> {
-            cut.setAll(history.getStart()::get).set(site, history.getPosition(site, index));
+            cut.setAll(origin -> history.findUnacknowledgedPosition(origin, timestamp))
+                    .advanceTo(history.getStart())
+                    .set(site, history.getPosition(site, index));
             if (history.getOriginCount() == 1) {
                 callback.accept(cut);
             } else {

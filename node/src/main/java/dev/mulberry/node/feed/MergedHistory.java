@@ -49,6 +49,11 @@ final class MergedHistory {
         return shard.getEngine().getLastTimestamp(origin);
     }
 
+    /** Returns a position through which this site had imported {@code origin} at {@code timeNanos}, or the start. */
+    long findUnacknowledgedPosition(int origin, long timeNanos) {
+        return getPosition(origin, shard.getEngine().findUnacknowledgedIndex(origin, timeNanos));
+    }
+
     long getEndPosition(int origin) {
         return origin < originCount ? getPosition(origin, getLog(origin).getLastIndex()) : LogPosition.START;
     }

@@ -234,13 +234,18 @@ final class Session extends ReportStreams {
             startTimestamp = timestamp;
             ageNanos = hasReference ? Math.max(0, referenceNanos - timestamp) : MAX_PRESENT_START_DELAY_NANOS;
         } else {
-            startTimestamp = hasReference ? referenceNanos : context.getWallNanos();
+            startTimestamp = hasReference ? referenceNanos : Protocol.NO_TIMESTAMP;
         }
         presentStartDeadlineNanos = context.getNowNanos() + MAX_PRESENT_START_DELAY_NANOS - ageNanos;
     }
 
+    /** Without reference time at the subscription, this counts back from what the node knows of the time now. */
     long getStartTimestamp() {
-        return startTimestamp;
+        if (startTimestamp != Protocol.NO_TIMESTAMP) {
+            return startTimestamp;
+        }
+        long ageNanos = context.getNowNanos() - (presentStartDeadlineNanos - MAX_PRESENT_START_DELAY_NANOS);
+        return Math.max(1, context.getNode().getClockGuard().readClampedWallNanos() - ageNanos);
     }
 
     /** Returns false once a stream that started at the present could miss reports that the client expects. */

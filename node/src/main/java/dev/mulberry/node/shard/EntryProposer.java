@@ -6,6 +6,7 @@ import dev.mulberry.clock.TimeEstimate;
 import dev.mulberry.clock.TimeSource;
 import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.engine.ShardEngine;
+import dev.mulberry.engine.site.ImportArrivals;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.node.replica.Replica;
 import dev.mulberry.node.runtime.Loop;
@@ -250,8 +251,11 @@ final class EntryProposer {
                     reference.getTimeAt(rawNanos), reference.getUncertaintyAt(rawNanos), !hasStampedEntry);
             hasStampedEntry = true;
         } else if (reference != null) {
-            // After a step of all clocks, it is reference time that is wrong until the next probe.
-            long latestNanos = Math.max(timeSource.getWallNanos(), reference.getTimeAt(rawNanos));
+            long latestNanos = reference.getTimeAt(rawNanos);
+            if (proposedRulesVersion < ImportArrivals.FIRST_RULES_VERSION) {
+                // For the age of a deferred mass cancel: after a step of all clocks, reference time is wrong at first.
+                latestNanos = Math.max(timeSource.getWallNanos(), latestNanos);
+            }
             writer.setReferenceTime(latestNanos, reference.getUncertaintyAt(rawNanos), /* newLeadership= */ false);
         }
         writer.setPeerSilences(
@@ -260,9 +264,9 @@ final class EntryProposer {
     }
 
     private void proposeEntry(EntryWriter writer) {
-        writeHeader(writer);
         proposedRulesVersion =
                 Math.max(proposedRulesVersion, node.getSiteState().getSiteRulesVersion());
+        writeHeader(writer);
         writer.setRulesVersion(proposedRulesVersion);
         writer.setScansDeferred(!scanPacer.tryAdmitScans());
         if (replica.propose(writer.getBuffer(), 0, writer.getLength())) {

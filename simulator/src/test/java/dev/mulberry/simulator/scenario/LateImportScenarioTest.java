@@ -1,7 +1,6 @@
 package dev.mulberry.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.mulberry.client.model.PostingQuota;
 import dev.mulberry.client.model.Report;
@@ -11,6 +10,7 @@ import dev.mulberry.client.session.SessionListener;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.feed.codec.FeedBatchDecoder;
 import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.time.codec.ProbeDecoder;
 import dev.mulberry.protocol.ReportType;
 import dev.mulberry.raft.RaftGroup;
 import dev.mulberry.simulator.runtime.Fault;
@@ -23,8 +23,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A fill is stamped before its dealer logs on at site a, which commits that fill only after the logon. */
 class LateImportScenarioTest extends Scenario {
@@ -70,18 +69,63 @@ class LateImportScenarioTest extends Scenario {
                 .containsExactly(2L);
     }
 
-    @Test
-    void lateStreamOmitsAnEarlierImportThatItsSiteCouldNotAcknowledge() {
-        assertThat(startStreamAfterUnacknowledgedImport(/* gatewayHasImport= */ true))
-                .containsExactly(2L);
+    /** A fill of 1 precedes the logon, and one of 2 follows it. Site a cannot stamp when it imports either. */
+    @ParameterizedTest
+    @CsvSource({"true, 2, false", "false, 2, false", "false, 3600, false", "false, -3600, false", "false, 2, true"})
+    void lateStreamOmitsAnEarlierImportThatItsSiteCouldNotAcknowledge(
+            boolean gatewayHasImport, int clockOffsetSeconds, boolean restartsSite) {
+        startCluster();
+        postOffer(connectDealer("b"), 900);
+        SimulatedClient remoteTrader = connectTrader("b");
+        setClockOffsetOfSiteA(clockOffsetSeconds);
+        runForMillis(3000);
+        Fault earlyOutage = dropMessages(message -> !gatewayHasImport && isFeedOfSiteA(message));
+        assertThat(buyLocally(remoteTrader, 1)).isEqualTo(1);
+        runForMillis(5000);
+        Fault outage = restartsSite ? preventElectionsAtSiteA() : dropMessages(LateImportScenarioTest::isFeedOfSiteA);
+        if (restartsSite) {
+            cyclePower("a");
+            runForMillis(5000);
+        }
+
+        connectWithLateStream();
+        assertThat(buyLocally(remoteTrader, 2)).isEqualTo(2);
+        runForMillis(1000);
+        setClockOffsetOfSiteA(0);
+        earlyOutage.heal();
+        outage.heal();
+        runForMillis(5000);
+
+        assertThat(listFillQuantities()).containsExactly(2L);
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-    void lateStreamOmitsSuchAnImportThatItsGatewayHasNotSeen() {
-        List<Long> quantities = startStreamAfterUnacknowledgedImport(/* gatewayHasImport= */ false);
+    @ParameterizedTest
+    @ValueSource(ints = {3600, -3600})
+    void wrongClockOfAGatewayWithoutReferenceTimeDoesNotMoveTheStart(int clockOffsetSeconds) {
+        startCluster();
+        postOffer(connectDealer("b"), 900);
+        SimulatedClient remoteTrader = connectTrader("b");
+        assertThat(buyLocally(remoteTrader, 1)).isEqualTo(1);
+        runForMillis(2000);
+        setClockOffsetOfSiteA(clockOffsetSeconds);
+        Fault probeOutage = dropMessages(message ->
+                message.getSchemaId() == ProbeDecoder.SCHEMA_ID && Address.getSite(message.destination()) == 0);
+        Fault outage = preventElectionsAtSiteA();
+        cyclePower("a");
+        runForMillis(5000);
 
-        assertAll(() -> assertThat(quantities).containsExactly(2L));
+        connectWithLateStream();
+        assertThat(buyLocally(remoteTrader, 2)).isEqualTo(2);
+        probeOutage.heal();
+        runForMillis(3000);
+        Fault feedOutage = dropMessages(LateImportScenarioTest::isFeedOfSiteA);
+        outage.heal();
+        runForMillis(3000);
+        feedOutage.heal();
+        runForMillis(5000);
+        setClockOffsetOfSiteA(0);
+
+        assertThat(listFillQuantities()).containsExactly(2L);
     }
 
     @Test
@@ -119,25 +163,25 @@ class LateImportScenarioTest extends Scenario {
                 .containsExactly(3L);
     }
 
-    /** Returns the quantities of the stream's fills. One of 1 precedes the logon, and one of 2 follows it. */
-    private List<Long> startStreamAfterUnacknowledgedImport(boolean gatewayHasImport) {
-        startCluster();
-        postOffer(connectDealer("b"), 900);
-        SimulatedClient remoteTrader = connectTrader("b");
-        simulation.getNodes("a").forEach(node -> node.getClock().setOffset(Duration.ofSeconds(2)));
-        runForMillis(3000);
-        Fault earlyOutage = dropMessages(message -> !gatewayHasImport && isFeedOfSiteA(message));
-        assertThat(buyLocally(remoteTrader, 1)).isEqualTo(1);
-        runForMillis(5000);
-
-        Fault feedOutage = dropMessages(LateImportScenarioTest::isFeedOfSiteA);
-        new SessionDriver(simulation.getCluster(), 0, "dealer-1", listener, ResumeToken.PRESENT);
+    private void connectWithLateStream() {
+        SessionDriver session =
+                new SessionDriver(simulation.getCluster(), 0, "dealer-1", listener, ResumeToken.PRESENT);
         runForMillis(2100);
-        assertThat(buyLocally(remoteTrader, 2)).isEqualTo(2);
-        simulation.getNodes("a").forEach(node -> node.getClock().setOffset(Duration.ZERO));
-        earlyOutage.heal();
-        feedOutage.heal();
-        runForMillis(5000);
+        assertThat(session.getResumeToken().getStartedShardMask()).isZero();
+    }
+
+    /** Spares the control group, without which a node that has restarted accepts no logon. */
+    private Fault preventElectionsAtSiteA() {
+        return dropMessages(selectRaftAround("a1")
+                .or(selectRaftAround("a2"))
+                .and(message -> message.destination() != Address.ofControl(message.getDestinationNodeId())));
+    }
+
+    private void setClockOffsetOfSiteA(int offsetSeconds) {
+        simulation.getNodes("a").forEach(node -> node.getClock().setOffset(Duration.ofSeconds(offsetSeconds)));
+    }
+
+    private List<Long> listFillQuantities() {
         return reports.stream().filter(Report::isFill).map(Report::quantity).toList();
     }
 
