@@ -89,11 +89,15 @@ class Cancel:
 
 @dataclass(frozen=True, slots=True)
 class MassCancel:
-    """Cancels all that the account has in one instrument or, with None, in all."""
+    """Cancels all that the account has in one instrument or, with None, in all.
+
+    For a resend, sender_id is the Logon.sender_id of the session that first sent it.
+    """
 
     method: ClassVar[str] = "mass_cancel"
     instrument: str | None = None
     request_id: int | None = None
+    sender_id: int | None = None
 
 
 Request = Order | Post | Amend | Cancel | MassCancel
@@ -105,6 +109,7 @@ class Logon:
     role: str
     site: str
     site_count: int
+    sender_id: int
 
 
 @dataclass(frozen=True, slots=True)

@@ -165,6 +165,16 @@ class SessionTest(unittest.TestCase):
         self.assertEqual((repeated.type, repeated.fills), ("FILL", first.fills))
         self.assertEqual((resolved.type, resolved.filled_quantity), ("CANCELLED", 7))
 
+    def test_a_resent_mass_cancel_spares_what_follows_a_later_one_of_its_sender(self) -> None:
+        earlier = mulberry.MassCancel(self.bond, self.trader.generate_request_id(), self.trader.logon.sender_id)
+        self.trader.cancel_all(self.bond)
+        resting = self.trader.submit(Order(self.bond, Side.BUY, 1, 7, TimeInForce.DAY)).result()
+
+        with mulberry.connect("fund", site="b") as successor:
+            successor.submit(earlier, resend=True).result()
+            cancel = successor.submit(mulberry.Cancel(self.bond, resting.request_id)).result()
+        self.assertEqual((cancel.type, cancel.reason), ("CANCELLED", "NONE"))
+
     def test_a_resend_starts_only_at_the_site_of_its_first_copy(self) -> None:
         sent, unsent, delayed = (
             Order(self.bond, Side.BUY, 100, 7, request_id=self.trader.generate_request_id()) for _ in range(3)

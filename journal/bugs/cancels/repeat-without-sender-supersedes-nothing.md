@@ -12,7 +12,7 @@ repeated 237 with `repeatMassCancel`, whose copy has no sender. So b took the se
 with a known id is another sender's reuse, and records nothing. Recording the sender without an event would not suffice, because the other sites infer from b's log which mass cancels b had.
 
 **Checker.** It now also demands the session's order if a copy lacks a sender, unless the session has since sent a later mass cancel of that scope. The session then repeats only the later one, and a site that
-first gets another process's copy of the earlier one cannot tell whose it is. Seed 9127 of release 0.7.0 was the checker's error: a new session resent an order, but not the unanswered mass cancel before it,
+first gets another process's copy of the earlier one cannot tell whose it is, [unless the application states the sender](copy-of-another-process-lacks-sender.md). Seed 9127 of release 0.7.0 was the checker's error: a new session resent an order, but not the unanswered mass cancel before it,
 as the manual asks. Such a resend now counts like that of another process.
 
 **Test.** `MassCancelArrivalTest.repeatSupersedesTheEarlierMassCancelOfItsSenderAfterACopyWithoutSender` and `deferredRepeatAddsItsSenderOnce`. **Cost.** One more event per shard in that case.

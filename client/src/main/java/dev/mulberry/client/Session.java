@@ -81,6 +81,11 @@ public final class Session implements AutoCloseable {
         return tracker.getLogon();
     }
 
+    /** Returns the id to store with each mass cancel, for {@link MassCancel#withSenderId}. It never changes. */
+    public long getSenderId() {
+        return driver.getCore().getSenderId();
+    }
+
     /**
      * Returns the session's event loop, on which an application can run code without synchronizing with its listener.
      */
@@ -199,9 +204,9 @@ public final class Session implements AutoCloseable {
     }
 
     /**
-     * Repeats a mass cancel that a site accepted from an earlier session. It has an effect only at a site that lacks
-     * it, where it ends all that precedes it, so call it before placing anything. The listener hears of no second
-     * acceptance. {@code age} is ignored.
+     * Repeats a mass cancel that a site accepted from an earlier session. It has an effect only at a site that lacks it
+     * and any later one of {@linkplain MassCancel#withSenderId its sender}. There it ends all that precedes it, so call
+     * it before placing anything. The listener hears of no second acceptance. {@code age} is ignored.
      */
     public void repeatMassCancel(MassCancel massCancel, Duration age) {
         long ageNanos = toAgeNanos(age);

@@ -67,7 +67,8 @@ public final class JsonSession {
 
     /** Returns after the end of {@code input}, once every call is answered. */
     public void serveCalls(BufferedReader input, PrintWriter output) throws IOException, InterruptedException {
-        output.println(Results.createObject().set("logon", Results.describeLogon(session.getLogon())));
+        output.println(Results.createObject()
+                .set("logon", Results.describeLogon(session.getLogon()).put("sender_id", session.getSenderId())));
         output.flush();
         AnswerWriter answers = new AnswerWriter(output);
         answers.start();

@@ -138,7 +138,7 @@ final class RequestCalls {
         call.requireNoOtherMembers();
         if (coversAllInstruments) {
             queue.flushRequests();
-            return CompletableFuture.completedFuture(new MassCancel(requestId, null));
+            return CompletableFuture.completedFuture(parseMassCancel(call, requestId));
         }
         String symbol = call.getText("instrument");
         return (method.endsWith("cancel") ? queue.addCancel(symbol) : queue.addRequest(symbol, timeoutMillis))
@@ -154,8 +154,16 @@ final class RequestCalls {
                 long targetRequestId = call.getLong("target_request_id");
                 yield instrument -> new Cancel(requestId, instrument, targetRequestId);
             }
-            default -> instrument -> new MassCancel(requestId, instrument);
+            default -> {
+                long senderId = parseMassCancel(call, requestId).senderId();
+                yield instrument -> new MassCancel(requestId, instrument, senderId);
+            }
         };
+    }
+
+    /** Returns the mass cancel without its instrument. */
+    private static MassCancel parseMassCancel(Call call, long requestId) {
+        return MassCancel.ofAllInstruments(requestId).withSenderId(call.getLong("sender_id", Protocol.NO_SENDER_ID));
     }
 
     private static Function<Instrument, Request> parseOrder(Call call, long requestId) {

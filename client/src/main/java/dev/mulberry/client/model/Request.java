@@ -23,7 +23,10 @@ public sealed interface Request permits Post, Amend, Order, Cancel, MassCancel {
         return instrument == null || instrument.id() == instrumentId;
     }
 
-    /** Returns whether the venue takes {@code other} for a repeat of this request. It ignores a client reference. */
+    /**
+     * Returns whether the venue takes {@code other} for a repeat of this request. It ignores a client reference and a
+     * sender id.
+     */
     default boolean isSameRequest(@Nullable Request other) {
         return equals(other);
     }

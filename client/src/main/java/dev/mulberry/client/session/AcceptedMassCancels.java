@@ -11,7 +11,7 @@ import java.util.Optional;
 
 /**
  * The accepted mass cancels that a session repeats on each new connection. A mass cancel has no final report, so it is
- * kept until a later one with the session's sender id supersedes it.
+ * kept until a later one with its sender id supersedes it.
  */
 final class AcceptedMassCancels {
     /** A shard distinguishes no more than this many mass cancels of one scope. */
@@ -31,7 +31,8 @@ final class AcceptedMassCancels {
         MassCancel massCancel = added.massCancel;
         List<Acceptance> acceptances = acceptancesByScope.computeIfAbsent(
                 Optional.ofNullable(massCancel.instrument()), unused -> new ArrayList<>());
-        if (acceptances.stream().anyMatch(known -> known.massCancel.equals(massCancel) || known.supersedes(added))) {
+        if (acceptances.stream()
+                .anyMatch(known -> known.massCancel.isSameRequest(massCancel) || known.supersedes(added))) {
             return;
         }
         acceptances.removeIf(added::supersedes);
@@ -43,7 +44,7 @@ final class AcceptedMassCancels {
 
     Optional<Acceptance> findAcceptance(MassCancel massCancel) {
         return acceptancesByScope.getOrDefault(Optional.ofNullable(massCancel.instrument()), List.of()).stream()
-                .filter(acceptance -> acceptance.massCancel.equals(massCancel))
+                .filter(acceptance -> acceptance.massCancel.isSameRequest(massCancel))
                 .findFirst();
     }
 

@@ -95,17 +95,26 @@ final class MassCancelSender {
 
     /**
      * A shard ignores a sender's lower ids, so a mass cancel gets the sender id only if its id is the highest so far.
+     * That of another session keeps the sender that the application has stated.
      */
     long chooseSenderId(MassCancel massCancel) {
-        if (massCancel.requestId() <= highestMassCancelId) {
-            return findAcceptedSenderId(massCancel);
-        }
-        highestMassCancelId = massCancel.requestId();
+        boolean isHighest = massCancel.requestId() > highestMassCancelId;
+        highestMassCancelId = Math.max(highestMassCancelId, massCancel.requestId());
+        return isHighest && !statesOtherSender(massCancel) ? senderId : findEarlierSenderId(massCancel);
+    }
+
+    long getSenderId() {
         return senderId;
     }
 
-    long findAcceptedSenderId(MassCancel massCancel) {
-        return accepted.findAcceptance(massCancel).map(Acceptance::senderId).orElse(Protocol.NO_SENDER_ID);
+    private boolean statesOtherSender(MassCancel massCancel) {
+        return massCancel.senderId() != Protocol.NO_SENDER_ID && massCancel.senderId() != senderId;
+    }
+
+    private long findEarlierSenderId(MassCancel massCancel) {
+        return statesOtherSender(massCancel)
+                ? massCancel.senderId()
+                : accepted.findAcceptance(massCancel).map(Acceptance::senderId).orElse(Protocol.NO_SENDER_ID);
     }
 
     /** Records a request that the application may have sent before. */
@@ -116,9 +125,9 @@ final class MassCancelSender {
     /** Records the acceptance of a mass cancel in an earlier session, and returns its repeat. */
     PendingRequest addEarlierAcceptance(MassCancel massCancel) {
         highestMassCancelId = Math.max(highestMassCancelId, massCancel.requestId());
-        accepted.addAcceptance(new Acceptance(massCancel, Protocol.NO_SENDER_ID, /* isForeign= */ true));
-        return createRepeat(
-                new Acceptance(massCancel, findAcceptedSenderId(massCancel), /* isForeign= */ true), IdSource.RESENT);
+        Acceptance acceptance = new Acceptance(massCancel, findEarlierSenderId(massCancel), /* isForeign= */ true);
+        accepted.addAcceptance(acceptance);
+        return createRepeat(acceptance, IdSource.RESENT);
     }
 
     /** Records that any site has accepted {@code massCancel}. */

@@ -94,6 +94,10 @@ final class PendingRequests {
         return recovery;
     }
 
+    long getSenderId() {
+        return massCancels.getSenderId();
+    }
+
     int getSenderTag() {
         return tags.getSenderTag();
     }

@@ -109,7 +109,8 @@ public final class SessionCore {
         options.getResumeToken().requireCoverage(getShardMask());
         this.cursors = options.getResumeToken().createCursors();
         this.requests = new PendingRequests(
-                random.nextLong(1, Long.MAX_VALUE),
+                // Exact as a JSON number in any language.
+                random.nextLong(1, 1L << 53),
                 cursors,
                 codecs.requests,
                 options,
@@ -168,6 +169,11 @@ public final class SessionCore {
     /** Returns whether the request lacks its first report, so that a report with its id may answer another process. */
     public boolean isAwaitingStart(long requestId) {
         return requests.isAwaitingFirstReport(requestId);
+    }
+
+    /** Returns the {@code senderId} of this session's mass cancels. Thread-safe. */
+    public long getSenderId() {
+        return requests.getSenderId();
     }
 
     /** Returns the {@code senderTag} of the requests whose ids this session is the first to send. */

@@ -41,6 +41,7 @@ final class MassCancelChecker {
 
     private final Map<Integer, List<Acceptance>> acceptancesByAccount = new HashMap<>();
     private final Set<RequestKey> massCancelRequests = new HashSet<>();
+    private final Set<RequestKey> massCancelsWithStatedSender = new HashSet<>();
     private final Set<RequestKey> forgottenRequests = new HashSet<>();
     private final Set<RequestKey> resentRequests = new HashSet<>();
     private final Set<RequestKey> liveRequests = new LinkedHashSet<>();
@@ -58,8 +59,11 @@ final class MassCancelChecker {
         if (model.hasSeveralSessions(key) && model.findStart(key).isEmpty()) {
             recordResend(key);
         }
-        if (request instanceof MassCancel) {
+        if (request instanceof MassCancel massCancel) {
             massCancelRequests.add(key);
+            if (massCancel.senderId() != Protocol.NO_SENDER_ID) {
+                massCancelsWithStatedSender.add(key);
+            }
         }
     }
 
@@ -198,7 +202,8 @@ final class MassCancelChecker {
 
     /**
      * A session repeats its latest mass cancel of each scope before its next request. Another process's copy of that
-     * request has no such order, and no site can attribute its copy of an earlier mass cancel to the session.
+     * request has no such order, and no site can attribute its copy of an earlier mass cancel to the session unless the
+     * application has stated the sender.
      */
     private boolean mustSpareInSession(RequestKey cancel, RequestKey target) {
         Start start = model.findStart(target).orElseThrow();
@@ -210,7 +215,9 @@ final class MassCancelChecker {
                                 && massCancel.copies.stream()
                                         .map(CommittedEvent::event)
                                         .allMatch(copy -> copy.getType() == EventType.MASS_CANCEL_APPLIED
-                                                && (hasSender(copy) || !model.isReplacedBefore(massCancel, target))));
+                                                && (hasSender(copy)
+                                                        || massCancelsWithStatedSender.contains(cancel)
+                                                        || !model.isReplacedBefore(massCancel, target))));
     }
 
     private static boolean hasSender(Event copy) {

@@ -84,6 +84,10 @@ public final class SessionDriver {
         requestPoll();
     }
 
+    public long getSenderId() {
+        return session.getSenderId();
+    }
+
     /** Returns the tag of the requests of {@link #sendNewRequest}. */
     public int getSenderTag() {
         return session.getSenderTag();

@@ -3,6 +3,7 @@ package dev.mulberry.simulator.workload;
 import dev.mulberry.client.model.MassCancel;
 import dev.mulberry.node.reference.Account;
 import dev.mulberry.protocol.Instrument;
+import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.simulator.check.TrackedRequest;
 import dev.mulberry.simulator.runtime.Scheduler;
@@ -91,8 +92,11 @@ final class MassCancelWorkload {
         runSteps(Collections.nCopies(FLOOD_COUNT, step).iterator(), /* maxGapMillis= */ 2);
     }
 
+    /** One in three does not state its sender, as in an application that stores none. */
     private void sendMassCancel(SimulatedClient client, @Nullable Instrument scope) {
-        getMassCancels(client).add(client.send(id -> new MassCancel(id, scope)));
+        getMassCancels(client)
+                .add(client.send(
+                        id -> new MassCancel(id, scope, id % 3 == 0 ? Protocol.NO_SENDER_ID : client.getSenderId())));
     }
 
     private void repeatMassCancels(SimulatedClient client) {

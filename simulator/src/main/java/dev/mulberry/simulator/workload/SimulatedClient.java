@@ -128,6 +128,10 @@ public final class SimulatedClient {
         this.usesCounterIds = usesCounterIds;
     }
 
+    public long getSenderId() {
+        return getDriver().getSenderId();
+    }
+
     public AccountRole getRole() {
         return account.role();
     }

@@ -137,6 +137,9 @@ class MassCancelCheckerTest {
 
         logMassCancel(SITE_A, 2, SESSION, SESSION);
         logCancel(1);
+
+        checker.recordSend(DEALER, new MassCancel(1, BOND, SESSION), SESSION + 1);
+        assertThatThrownBy(() -> logCancel(1)).hasMessageContaining("its session sent after that mass cancel");
     }
 
     @Test
