@@ -56,6 +56,8 @@
            description="With relayedView, the third site's RollbackAnswer. Negative if there is none"/>
     <field name="relayedView" id="13" type="SiteProgress" sinceVersion="3"/>
     <field name="thirdSiteRoundTripNanos" id="14" type="int64" sinceVersion="3"/>
+    <?may-end-here?>
+    <field name="rulesVersion" id="15" type="uint8" sinceVersion="4"/>
   </sbe:message>
 
   <sbe:message name="EventBatch" id="2" description="Consecutive committed events of any origin log">

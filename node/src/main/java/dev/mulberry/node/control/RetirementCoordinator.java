@@ -1,5 +1,6 @@
 package dev.mulberry.node.control;
 
+import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.node.control.OperatorCommand.Scope;
 import dev.mulberry.node.reference.ProvisionalRetirements;
@@ -93,11 +94,7 @@ final class RetirementCoordinator implements PeriodicService {
     void registerCommands(CommandServer server) {
         server.registerCommand("site.retire", Scope.SITE_LEADER, this::retireSite);
         server.registerCommand("site.join", Scope.SITE_LEADER, this::joinSite);
-        server.registerCommand(
-                CONSENT_COMMAND,
-                Scope.SITE_LEADER,
-                (_, rows) -> grantConsent(
-                        RetirementProposal.parseValue(rows.getFirst().getText(0))));
+        server.registerCommand(CONSENT_COMMAND, Scope.SITE_LEADER, (_, rows) -> grantConsent(rows.getFirst()));
         status.addProblemSource(() -> RetirementProposal.findOpenConsent(state, node.getSite()).stream()
                 .map(consent -> describeConsent(consent) + ".")
                 .toList());
@@ -231,7 +228,12 @@ final class RetirementCoordinator implements PeriodicService {
 
     private CompletableFuture<Optional<String>> requestConsent(RetirementProposal proposal) {
         int thirdSite = getThirdSite(proposal);
-        return control.callSiteLeader(thirdSite, CONSENT_TIMEOUT, CONSENT_COMMAND, proposal.formatValue())
+        return control.callSiteLeader(
+                        thirdSite,
+                        CONSENT_TIMEOUT,
+                        CONSENT_COMMAND,
+                        proposal.formatValue(),
+                        Integer.toString(EntryWriter.MAX_RULES_VERSION))
                 .thenCompose(_ -> waitUntil(
                         () -> proposal.hasConsent(state.getData(), thirdSite) || !proposal.isOpen(state),
                         CONSENT_TIMEOUT))
@@ -302,7 +304,14 @@ final class RetirementCoordinator implements PeriodicService {
         });
     }
 
-    private CompletableFuture<Long> grantConsent(RetirementProposal proposal) {
+    /** {@code arguments} are the proposal and, from release 0.7.1, the newest rules version of its proposer. */
+    private CompletableFuture<Long> grantConsent(Arguments arguments) {
+        RetirementProposal proposal = RetirementProposal.parseValue(arguments.getText(0));
+        SiteLinkSurvey.findReleaseObstacle(
+                        proposal.proposer(), arguments.getNumber(1, "the rules version", Integer.MAX_VALUE, 0))
+                .ifPresent(obstacle -> {
+                    throw new CommandException(obstacle);
+                });
         return waitUntil(() -> proposal.isOpen(state), CONSENT_TIMEOUT)
                 .thenCompose(_ -> writer.commitEdit(false, changes -> {
                     requireNoConflict(proposal);

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the version of the matching rules that is in force. A new version may log events that an older release cannot
  * import, so it begins when, in one survey, every node of every site that is not retired reports that it applies it.
- * Other nodes adopt that decision, and each records it on its disk.
+ * Other nodes adopt that decision, and each records it on its disk. A shard that follows a retire order can raise it
+ * too.
  *
  * <p>A new cluster does not wait for its other sites: a site whose control group was bootstrapped as a whole begins
  * with the newest version. One node's bootstrap proves nothing, because it may be a mistake during an upgrade.
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class RulesNegotiator implements PeriodicService {
     /** Returns the newest version that the node's release applies. */
     public static final String VERSION_COMMAND = "rules.version";
+
+    /** The section of a node's status with the same number. */
+    static final String MAX_VERSION_SECTION = "max_rules_version";
 
     private static final String ACTIVE_VERSION_COMMAND = "rules.active";
 
@@ -77,7 +81,7 @@ public final class RulesNegotiator implements PeriodicService {
                 Scope.NODE,
                 _ -> CompletableFuture.completedFuture(node.getSiteState().getSiteRulesVersion()));
         control.addStatusSection("rules_version", node.getSiteState()::getSiteRulesVersion);
-        control.addStatusSection("max_rules_version", () -> MAX_RULES_VERSION);
+        control.addStatusSection(MAX_VERSION_SECTION, () -> MAX_RULES_VERSION);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.mulberry.node.control;
 
+import dev.mulberry.engine.ledger.PendingRequests;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shipping.SiteLinkStatus;
@@ -14,7 +15,25 @@ record SiteLinkSurvey(int shardCount, List<NodeStatus> nodes) {
     Optional<String> findRetirementObstacle(int target) {
         int first = Sites.getFirstPeer(target);
         int second = Sites.getSecondPeer(target);
-        return findVoteObstacle(first, second).or(() -> findVoteObstacle(second, first));
+        return nodes.stream()
+                .flatMap(node -> findReleaseObstacle(
+                        NodeId.getSite(NodeId.parseName(node.node())),
+                        ControlJson.convertValue(
+                                node.sections().getOrDefault(RulesNegotiator.MAX_VERSION_SECTION, 0), Integer.class))
+                        .stream())
+                .findFirst()
+                .or(() -> findVoteObstacle(first, second))
+                .or(() -> findVoteObstacle(second, first));
+    }
+
+    /** Returns the reason why a survivor whose release has {@code maxRulesVersion} must not retire a site, if any. */
+    static Optional<String> findReleaseObstacle(int site, long maxRulesVersion) {
+        String siteName = NodeId.formatSiteName(site);
+        return maxRulesVersion >= PendingRequests.SETTLEMENT_RULES_VERSION
+                ? Optional.empty()
+                : Optional.of("site " + siteName + " has a node with a release before 0.7.1, whose rules can leave sold"
+                        + " quantity out of the quantity in doubt. Upgrade site " + siteName
+                        + ", and repeat the command");
     }
 
     /**

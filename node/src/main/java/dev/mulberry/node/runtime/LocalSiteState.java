@@ -2,6 +2,7 @@ package dev.mulberry.node.runtime;
 
 import dev.mulberry.engine.EntryWriter;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -25,7 +26,7 @@ public final class LocalSiteState {
     private volatile boolean siteReplaced;
 
     /** Written by {@code RulesNegotiator} and {@code ControlLoop}. */
-    private volatile int siteRulesVersion = EntryWriter.MIN_RULES_VERSION;
+    private final AtomicInteger siteRulesVersion = new AtomicInteger(EntryWriter.MIN_RULES_VERSION);
 
     /** Written by {@code RulesNegotiator}. */
     private volatile boolean rulesVersionReported;
@@ -85,14 +86,14 @@ public final class LocalSiteState {
 
     /** Returns the rules version that is in force: the newest that every node of every site is known to apply. */
     public int getSiteRulesVersion() {
-        return siteRulesVersion;
+        return siteRulesVersion.get();
     }
 
     /**
      * Returns false while a new cluster or a replacement site may need newer rules than {@link #getSiteRulesVersion}.
      */
     public boolean isRulesVersionKnown() {
-        return siteRulesVersion == EntryWriter.MAX_RULES_VERSION
+        return siteRulesVersion.get() == EntryWriter.MAX_RULES_VERSION
                 || (siteIncarnation == 0 ? !bootstrapUndecided : rulesVersionReported);
     }
 
@@ -110,10 +111,9 @@ public final class LocalSiteState {
         rulesVersionReported = true;
     }
 
-    /** Only the control loop calls it. */
     public void raiseSiteRulesVersion(int rulesVersion) {
-        if (rulesVersion > siteRulesVersion) {
-            siteRulesVersion = rulesVersion;
+        if (rulesVersion > siteRulesVersion.get()) {
+            siteRulesVersion.accumulateAndGet(rulesVersion, Math::max);
         }
     }
 

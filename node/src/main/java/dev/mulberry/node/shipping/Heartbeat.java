@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param thirdSiteSilenceNanos the age of the sender's {@link ContactTime} of the site that is neither end of this link
  * @param relayedAnswer the third site's answer to the session {@code echoSessionId}, or null
  * @param thirdSiteRoundTripNanos the round trip of the sender's own link to the third site, or 0 if it is unknown
+ * @param rulesVersion the rules version of the sender's last applied entry, or 0 from release 0.7.0 and earlier ones
  */
 record Heartbeat(
         long term,
@@ -29,4 +30,5 @@ record Heartbeat(
         float catchUpSpeed,
         long thirdSiteSilenceNanos,
         @Nullable RollbackAnswer relayedAnswer,
-        long thirdSiteRoundTripNanos) {}
+        long thirdSiteRoundTripNanos,
+        int rulesVersion) {}

@@ -368,6 +368,7 @@ final class LeaderSession {
                         : shard.getNodeContext().getTopology().getNodeIds(link.getSite()),
                 link.createHeartbeat(
                         shard.getRaftGroup().getTerm(),
+                        shard.getEngine().getRulesVersion(),
                         views,
                         importer.getCatchUpSpeed(),
                         links.getThirdSiteLink(link.getSite()),

@@ -150,7 +150,8 @@ final class ShippingReader {
                 heartbeat.relayedIncarnation() >= 0
                         ? new RollbackAnswer(heartbeat.relayedIncarnation(), readView(heartbeat.relayedView()))
                         : null,
-                Math.clamp(heartbeat.thirdSiteRoundTripNanos(), 0, SiteLink.MAX_ROUND_TRIP_NANOS));
+                Math.clamp(heartbeat.thirdSiteRoundTripNanos(), 0, SiteLink.MAX_ROUND_TRIP_NANOS),
+                header.blockLength() >= HeartbeatDecoder.BLOCK_LENGTH ? heartbeat.rulesVersion() : 0);
     }
 
     private static SiteProgress readView(SiteProgressDecoder view) {

@@ -115,7 +115,8 @@ final class ShippingSender {
                 .echoDelayNanos(heartbeat.echoDelayNanos())
                 .catchUpSpeed(heartbeat.catchUpSpeed())
                 .thirdSiteSilenceNanos(heartbeat.thirdSiteSilenceNanos())
-                .thirdSiteRoundTripNanos(heartbeat.thirdSiteRoundTripNanos());
+                .thirdSiteRoundTripNanos(heartbeat.thirdSiteRoundTripNanos())
+                .rulesVersion((short) heartbeat.rulesVersion());
         writeView(heartbeatEncoder.siteA(), heartbeat.sites().get(0));
         writeView(heartbeatEncoder.siteB(), heartbeat.sites().get(1));
         writeView(heartbeatEncoder.siteC(), heartbeat.sites().get(2));

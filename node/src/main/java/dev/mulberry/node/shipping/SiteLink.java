@@ -108,12 +108,28 @@ final class SiteLink {
     }
 
     Heartbeat createHeartbeat(
-            long term, List<SiteProgress> views, float catchUpSpeed, SiteLink thirdSiteLink, long nowNanos) {
+            long term,
+            int rulesVersion,
+            List<SiteProgress> views,
+            float catchUpSpeed,
+            SiteLink thirdSiteLink,
+            long nowNanos) {
         lastSentNanos = Math.max(nowNanos, lastSentNanos + 1);
         long thirdSiteSilenceNanos = thirdSiteContactTime.getSilenceNanos(nowNanos);
         return latest == null
                 ? new Heartbeat(
-                        term, sessionId, lastSentNanos, 0, 0, 0, views, catchUpSpeed, thirdSiteSilenceNanos, null, 0)
+                        term,
+                        sessionId,
+                        lastSentNanos,
+                        0,
+                        0,
+                        0,
+                        views,
+                        catchUpSpeed,
+                        thirdSiteSilenceNanos,
+                        null,
+                        0,
+                        rulesVersion)
                 : new Heartbeat(
                         term,
                         sessionId,
@@ -125,7 +141,8 @@ final class SiteLink {
                         catchUpSpeed,
                         thirdSiteSilenceNanos,
                         thirdSiteLink.findAnswerToRelay(sessionReceivedNanos),
-                        thirdSiteLink.getRoundTripNanos());
+                        thirdSiteLink.getRoundTripNanos(),
+                        rulesVersion);
     }
 
     /**
@@ -159,6 +176,11 @@ final class SiteLink {
         return latest != null && latest.catchUpSpeed() >= CatchUpSpeed.MIN_SPEED
                 ? latest.catchUpSpeed()
                 : CatchUpSpeed.MIN_SPEED;
+    }
+
+    /** Returns the {@link Heartbeat#rulesVersion} of the other site's shard. */
+    int getRulesVersion() {
+        return latest == null ? 0 : latest.rulesVersion();
     }
 
     int getLeaderNodeId() {

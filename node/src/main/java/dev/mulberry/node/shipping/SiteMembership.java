@@ -1,17 +1,14 @@
 package dev.mulberry.node.shipping;
 
+import static dev.mulberry.engine.ledger.PendingRequests.SETTLEMENT_RULES_VERSION;
+
 import dev.mulberry.engine.CommandWriter;
-import dev.mulberry.engine.EntryWriter;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.node.reference.ProvisionalRetirements;
 import dev.mulberry.node.reference.ReferenceData;
 import dev.mulberry.node.reference.SiteState;
-import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.NodeContext;
-import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.shard.Shard;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,21 +20,11 @@ import org.slf4j.LoggerFactory;
  * connections.
  */
 final class SiteMembership {
-    /** Every node adopts another's rules version within one survey. */
-    private static final long RULES_ADOPTION_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
-
-    /** After that, a survivor still has an earlier release or a silent node. */
-    private static final long MAX_RULES_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
-
     private static final Logger LOG = LoggerFactory.getLogger(SiteMembership.class);
 
     private final Shard shard;
     private final int localSite;
     private final CommandWriter commands = new CommandWriter();
-    private final long[] maxDeadlinesBySite = LongStream.generate(() -> Loop.NO_DEADLINE)
-            .limit(NodeId.MAX_SITE_COUNT)
-            .toArray();
-    private long rulesDeadlineNanos = Long.MIN_VALUE;
 
     SiteMembership(Shard shard) {
         this.shard = shard;
@@ -122,14 +109,14 @@ final class SiteMembership {
         } else if (hasPeerAnswered && isProxyJoinVoteDue(engine, peer, thirdSite)) {
             proposeCommand(commands.writeProxyJoinVote(peer.getSite()));
         } else if (!isJoining(engine, localSite)) {
-            followOrder(engine, thirdSite, hasPeerAnswered);
+            followOrder(engine, peer, thirdSite, hasPeerAnswered);
         } else if (hasPeerAnswered) {
             adoptRetirement(engine, thirdSite, peer.getView(thirdSite));
         }
     }
 
     /** A retirement needs a second site that answers. A join does not, since that site may have been lost too. */
-    private void followOrder(ShardEngine engine, int site, boolean hasPeerAnswered) {
+    private void followOrder(ShardEngine engine, SiteLink peer, int site, boolean hasPeerAnswered) {
         ReferenceData data = shard.getNodeContext().getReferenceData();
         SiteState order = data.getSiteState(site);
         int incarnation = getAdmittedIncarnation(engine, site);
@@ -137,8 +124,8 @@ final class SiteMembership {
         if (!engine.getShipping().isRetired(site, incarnation)) {
             boolean isOrdered = (isReplaced || (order.incarnation() == incarnation && order.retired()))
                     && !ProvisionalRetirements.isProvisional(data, localSite, site);
-            if (!awaitsNewestRules(site, isOrdered) && isOrdered && hasPeerAnswered) {
-                proposeCommand(commands.writeRetireSite(site, incarnation));
+            if (isOrdered && hasPeerAnswered) {
+                proposeRetirement(engine, peer, site, incarnation);
             }
         } else if (isReplaced && engine.getCutoffIndex(site, incarnation) != ShardEngine.NO_CUTOFF) {
             proposeCommand(commands.writeJoinSite(site, incarnation + 1));
@@ -146,17 +133,16 @@ final class SiteMembership {
     }
 
     /**
-     * If the retired site was the last one with an earlier release, the order lets the newest rules begin. Both
-     * survivors should have them when its log closes, because they put more of what it may have sold in doubt.
+     * Earlier rules leave increases that the lost site may have sold out of the quantity in doubt. A shard votes as
+     * soon as it imports its peer's vote, so both must have logged the version before either does. Only the survivors'
+     * leaders need to support it, and so no silent node delays it.
      */
-    private boolean awaitsNewestRules(int site, boolean isOrdered) {
-        long nowNanos = shard.getLoopContext().getTimeSource().getMonotonicNanos();
-        if (shard.getNodeContext().getSiteState().getSiteRulesVersion() < EntryWriter.MAX_RULES_VERSION) {
-            rulesDeadlineNanos = nowNanos + RULES_ADOPTION_NANOS;
+    private void proposeRetirement(ShardEngine engine, SiteLink peer, int site, int incarnation) {
+        if (Math.min(engine.getRulesVersion(), peer.getRulesVersion()) >= SETTLEMENT_RULES_VERSION) {
+            proposeCommand(commands.writeRetireSite(site, incarnation));
+        } else if (peer.getRulesVersion() != 0) {
+            shard.getNodeContext().getSiteState().raiseSiteRulesVersion(SETTLEMENT_RULES_VERSION);
         }
-        maxDeadlinesBySite[site] =
-                isOrdered ? Math.min(maxDeadlinesBySite[site], nowNanos + MAX_RULES_WAIT_NANOS) : Loop.NO_DEADLINE;
-        return nowNanos < Math.min(rulesDeadlineNanos, maxDeadlinesBySite[site]);
     }
 
     private void adoptRetirement(ShardEngine engine, int site, SiteProgress view) {

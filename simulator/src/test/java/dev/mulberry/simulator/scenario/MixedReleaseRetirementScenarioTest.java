@@ -2,6 +2,7 @@ package dev.mulberry.simulator.scenario;
 
 import static dev.mulberry.engine.EntryWriter.MIN_RULES_VERSION;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mulberry.client.model.Amend;
 import dev.mulberry.client.model.Post;
@@ -11,34 +12,92 @@ import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.node.control.RulesVersionFile;
 import dev.mulberry.node.reference.ProvisionalRetirements;
+import dev.mulberry.node.runtime.MessageHeaders;
+import dev.mulberry.node.shipping.codec.HeartbeatDecoder;
+import dev.mulberry.node.shipping.codec.HeartbeatEncoder;
+import dev.mulberry.node.shipping.codec.MessageHeaderDecoder;
 import dev.mulberry.simulator.Simulation;
 import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.runtime.Links;
+import dev.mulberry.simulator.runtime.Message;
 import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.simulator.search.RulesUpgrade;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import dev.mulberry.storage.file.MemoryFileSystem;
 import java.io.IOException;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Site c is retired while one site seems to run the previous release. */
 class MixedReleaseRetirementScenarioTest extends Scenario {
     private static final int SITE_A = 0;
     private static final int SITE_C = 2;
 
+    /** The rules version cannot be negotiated, because site b does not answer the survey. */
     @Test
-    void retirementUnderThePreviousRulesSellsAnIncreaseOnce() throws IOException {
+    void silentNodesDoNotKeepARetirementUnderThePreviousRules() throws IOException {
         startUpgradeExceptAt("b");
         loseSiteCAfterItSoldAnIncrease();
 
         runCommand("a", "site.retire", "c");
         runForMillis(8000);
 
-        assertThat(getEngine("a").getRulesVersion()).isEqualTo(MIN_RULES_VERSION);
+        assertThat(listEvents("a", EventType.ISSUED_IN_DOUBT)).hasSize(1);
         assertThat(getEngine("b").getCutoffIndex(SITE_C, 0)).isNotEqualTo(ShardEngine.NO_CUTOFF);
         assertThat(buy(connectTrader("a"), 1000)).isEqualTo(60);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void retirementIsRefusedUntilBothSurvivorsAreUpgraded(String operatorSite) throws IOException {
+        startUpgradeExceptAt("b");
+        Fault previousRelease = dropMessages(Links.oneWay("b", "a").and(message -> {
+            lowerRulesVersion(message, "max_rules_version\":");
+            lowerRulesVersion(message, "(?s)site\\.consent.*");
+            return false;
+        }));
+        loseSiteCAfterItSoldAnIncrease();
+
+        assertThatThrownBy(() -> simulation.awaitResult(
+                        simulation.getOperator(operatorSite).sendCommand("site.retire", List.of(List.of("c")))))
+                .hasMessageContaining("Upgrade site b, and repeat the command");
+        assertThat(getEngine("a").getRulesVersion()).isEqualTo(MIN_RULES_VERSION);
+
+        previousRelease.heal();
+        cyclePower("b");
+        runForMillis(4000);
+        runCommand(operatorSite, "site.retire", "c");
+        runForMillis(4000);
+        assertThat(listEvents("a", EventType.ISSUED_IN_DOUBT)).hasSize(1);
+    }
+
+    @Test
+    void shardRetiresNoSiteUntilItsPeerHasTheNewestRules() throws IOException {
+        startUpgradeExceptAt("c");
+        loseSiteCAfterItSoldAnIncrease();
+        Fault previousRules = dropMessages(message -> {
+            if (message.getSchemaId() == HeartbeatDecoder.SCHEMA_ID
+                    && MessageHeaders.getTemplateId(message.bytes(), 0) == HeartbeatDecoder.TEMPLATE_ID) {
+                new HeartbeatEncoder()
+                        .wrap(new UnsafeBuffer(message.bytes()), MessageHeaderDecoder.ENCODED_LENGTH)
+                        .rulesVersion((short) MIN_RULES_VERSION);
+            }
+            return false;
+        });
+
+        runCommand("a", "site.retire", "c");
+        runForMillis(8000);
+        assertThat(listEvents("a", EventType.SITE_RETIRED)).isEmpty();
+
+        previousRules.heal();
+        runForMillis(2000);
+        assertThat(listEvents("a", EventType.ISSUED_IN_DOUBT)).hasSize(1);
     }
 
     @Test
@@ -136,6 +195,17 @@ class MixedReleaseRetirementScenarioTest extends Scenario {
         runForMillis(200);
         assertThat(buyLocally(traderAtC, 1000)).isEqualTo(940);
         destroySite("c");
+    }
+
+    /** Replaces the newest rules version that follows {@code prefixRegex} in the message with the previous one. */
+    private static void lowerRulesVersion(Message message, String prefixRegex) {
+        String text =
+                message.bytes().getStringWithoutLengthAscii(0, message.bytes().capacity());
+        Matcher matcher =
+                Pattern.compile(prefixRegex + EntryWriter.MAX_RULES_VERSION).matcher(text);
+        if (matcher.find()) {
+            new UnsafeBuffer(message.bytes()).putNaturalIntAscii(matcher.end() - 1, EntryWriter.MAX_RULES_VERSION - 1);
+        }
     }
 
     private Fault startUpgradeExceptAt(String site) throws IOException {
