@@ -9,6 +9,7 @@ The property came first. `ContendedBookRun` draws one to four rival blocks, smal
 
 - each order gets, up to every price, what one book gives it from its own fills and all that remains at the end;
 - a fill after a wait takes nothing that older waiting orders need, as far as its site knows;
+- an order expires only if the older ones leave it nothing, and one that waits has one fill per posting, before its wait ends;
 - no order passes over a share of its site, or expires beside one; and
 - no link has more than two transfers in one slot of the rate limit. The second is a deferred one beside a push.
 
@@ -61,6 +62,41 @@ A third is what parking would have moved two seconds later anyway. Without the s
 The forecast alone is no signal for that: one block inflates a book's mean order, and the next block then passed over a better price. Counting the claims of small orders too made
 one block amid small orders look congested, and failed 14 of 6,000 seeds.
 
+What holds in a congested book, for an order whose quantity the other sites' orders are expected to ask for:
+
+| Promise | There |
+|---|---|
+| A block waits although local shares cover it | No. It fills at once within its bound |
+| One fill per posting, at the best prices | Only until the next order arrives. It then gathers, and its prices are the best within its bound |
+| Price protection, and leaving what earlier waiting orders need | Yes, unless the book is also hot, which ends the second |
+
+Each such order prolongs the congestion by a second, whether or not claims are still outstanding. So a steady stream of large orders gathers until it pauses.
+
+### Changes during the wait
+
+A dealer who updates a better price every 30 ms [starved a block](../bugs/matching/quote-updates-starve-a-block.md). Only the chosen option was built.
+
+| Option | Why not |
+|---|---|
+| Await only what precedes the order | One replacement of the best posting during the round trip would send the order to a worse price. Quotes are replaced that way all the time |
+| Await what precedes the latest claim | On a host whose commits take longer than the retry's margin, each claim would move the limit before its quota arrives |
+| Decide at the order's site alone, without a new event | The other sites would go on supplying the latest postings. Beside a large one that is always replaced, they would never send the posting that the order needs |
+| Pass over later changes at any price | It breaks price protection, and the simulator's rule for it, for orders that can take each better price as it arrives |
+| Pass over them only within the bound | A FOK order for 60M would still expire for the sake of 100,000 at a better price |
+| **The first claim that a change makes the order repeat sets the limit. It applies within the bound, and at any price until the order has its minimum** | Chosen |
+
+643 FOK orders of 2 to 7 million at 30 a second, while a better posting is added and reduced every 30 ms. Each cell is the orders that waited for their whole 250 ms, and those that expired.
+
+| Prices apart, minimum fill quantity | Version 6, which trades through reductions | Version 7 without the limit | With it, and [rounded margins](../bugs/matching/claim-margins-left-odd-remainders.md) |
+|---|---|---|---|
+| 1 basis point, none | 25, 0 | 122, 0 | 50, 0 |
+| 1, 1,000,000 | 4, 1 | 90, 5 | 36, 1 |
+| 10, none | 124, 0 | 458, 0 | 349, 0 |
+| 10, 1,000,000 | 44, 1 | 346, 10 | 157, 0 |
+
+Many still wait that long. A reduction and the transfer after it take two round trips, and an order awaits those that start up to its second claim. Three other shapes of this load, with reductions that the home's share
+mostly covered, showed no difference between the versions' waits.
+
 ### A resting order at a distant site
 
 | Option | Why not |
@@ -87,7 +123,7 @@ and was then trimmed without a new measurement.
 The p99 of `blocks` rose by half a round trip or more. Two changes can cause that, and they were not measured separately: a second transfer in one slot is deferred, and an order that yields
 repeats its claim while the earlier ones may still fail.
 
-No event changed. A peer under version 6 sends what is still missing after a version 7 peer's part, so a mixed venue can need one more half round trip. That is by reading.
+The only new event is `EARLIER_FILLS_CLAIMED`. A peer under version 6 sends what is still missing after a version 7 peer's part, so a mixed venue can need one more half round trip. That is by reading.
 
 ## The bugs
 
@@ -98,4 +134,6 @@ No event changed. A peer under version 6 sends what is still missing after a ver
 - [Unfillable remainders turned off whole fills](../bugs/matching/remainders-disabled-whole-fills.md)
 - [An all-or-none order missed its own site's quota](../bugs/matching/all-or-none-order-missed-local-quota.md)
 - [Claims caused a transfer storm](../bugs/matching/claims-caused-transfer-storm.md)
+- [Rapid quote updates starved a block](../bugs/matching/quote-updates-starve-a-block.md)
+- [Margins left odd remainders](../bugs/matching/claim-margins-left-odd-remainders.md)
 - [An order traded through a pending reduction](../bugs/matching/order-traded-through-reduction.md)

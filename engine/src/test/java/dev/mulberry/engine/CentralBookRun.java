@@ -9,8 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mulberry.engine.SortedBook.Fill;
 import dev.mulberry.engine.SortedBook.Posting;
 import dev.mulberry.engine.command.PolicyKind;
-import dev.mulberry.engine.event.Event;
-import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.policy.ForecastFeature;
 import dev.mulberry.engine.settings.PolicySettings;
@@ -127,20 +125,13 @@ final class CentralBookRun {
             TestSite peer = venue.getSite((site.site + 1) % MAX_SITE_COUNT);
             int delayMillis = TestVenue.TICK_MILLIS * random.nextInt(2, 9);
             maxDelayMillis = Math.max(maxDelayMillis, delayMillis);
-            venue.setDelay(site.site, peer.site, delayMillis);
-            venue.setDelay(peer.site, site.site, delayMillis);
-            long roundTripNanos = 2L * delayMillis * ShardClock.NANOS_PER_MILLI;
-            site.commit(site.commands.writeSiteContact(peer.site, true, roundTripNanos, 0));
-            peer.commit(peer.commands.writeSiteContact(site.site, true, roundTripNanos, 0));
+            venue.setLinkDelay(site, peer, delayMillis);
         }
     }
 
     private void addPosting() {
-        TestSite site = drawSite();
-        Posting posting = new Posting();
-        posting.id = ++lastId;
-        posting.price = drawPostingPrice();
-        posting.remainder = drawQuantity(500);
+        TestSite site = venue.drawSite(random);
+        Posting posting = new Posting(++lastId, drawPostingPrice(), drawQuantity(500));
         posting.minQuantity = usesMinimums && random.nextBoolean() ? random.nextLong(posting.remainder + 1) : 0;
         site.offer(posting.id, posting.price, posting.remainder, posting.minQuantity);
         book.addPosting(posting);
@@ -153,7 +144,7 @@ final class CentralBookRun {
     }
 
     private void amendPosting() {
-        TestSite site = drawSite();
+        TestSite site = venue.drawSite(random);
         Posting posting = drawPosting();
         long amendId = ++lastId;
         long price = random.nextBoolean() ? drawPostingPrice() : posting.price;
@@ -167,7 +158,7 @@ final class CentralBookRun {
 
     private void cancelPosting() {
         Posting posting = drawPosting();
-        drawSite().cancel(DEALER, ++lastId, posting.id);
+        venue.drawSite(random).cancel(DEALER, ++lastId, posting.id);
         book.getPostings().remove(posting);
         venue.advance(maxDelayMillis);
     }
@@ -188,12 +179,12 @@ final class CentralBookRun {
         mayBeHot |= isHot;
         advanceUntil(() -> venue.getSites().stream()
                 .allMatch(site -> site.engine.getQueries().getWaitingOrderCount() == 0));
-        orderIds.forEach(orderId -> listFills(venue.getSite(0), orderId).forEach(fill -> book.applyFill(fill, seed)));
+        orderIds.forEach(orderId -> venue.getSite(0).listFills(orderId).forEach(fill -> book.applyFill(fill, seed)));
     }
 
     /** Sends orders to one site, each as soon as the previous one has ended. */
     private void compareOrders() {
-        TestSite site = drawSite();
+        TestSite site = venue.drawSite(random);
         do {
             compareOrder(site);
         } while (random.nextInt(4) == 0);
@@ -219,7 +210,7 @@ final class CentralBookRun {
             site.cancel(TRADER, ++lastId, orderId);
         }
 
-        List<Fill> fills = listFills(site, orderId);
+        List<Fill> fills = site.listFills(orderId);
         if (isCompared) {
             assertThat(fills).as("fills of order %d of seed %d", orderId, seed).isEqualTo(expectedFills);
             comparedCount += fills.isEmpty() ? 0 : 1;
@@ -230,16 +221,14 @@ final class CentralBookRun {
     private long sendOrder(TestSite site, TimeInForce timeInForce, long limitPrice, long quantity, long minQuantity) {
         mayBeHot &= site.nowNanos - lastOrderNanos < HOT_BURST_PAUSE_NANOS;
         lastOrderNanos = site.nowNanos;
-        site.commit(site.commands.writeOrder(
-                TRADER,
+        site.buy(
                 ++lastId,
-                INSTRUMENT,
-                Side.BUY,
                 timeInForce,
                 limitPrice,
                 quantity,
                 minQuantity,
-                Protocol.DEFAULT_QUOTA_WAIT_MILLIS));
+                Protocol.DEFAULT_QUOTA_WAIT_MILLIS,
+                Protocol.DEFAULT_PRICE_PROTECTION_BPS);
         return lastId;
     }
 
@@ -250,22 +239,6 @@ final class CentralBookRun {
             venue.advance(TestVenue.TICK_MILLIS);
         }
         venue.advance(maxDelayMillis);
-    }
-
-    static List<Fill> listFills(TestSite site, long orderId) {
-        return site.findAnswers(orderId).stream()
-                .filter(event -> event.getType() == EventType.FILL)
-                .map(CentralBookRun::readFill)
-                .toList();
-    }
-
-    static Fill readFill(Event fill) {
-        return new Fill(
-                fill.get(EventField.POSTING_REQUEST_ID), fill.get(EventField.PRICE), fill.get(EventField.QUANTITY));
-    }
-
-    private TestSite drawSite() {
-        return venue.getSite(random.nextInt(MAX_SITE_COUNT));
     }
 
     private Posting drawPosting() {

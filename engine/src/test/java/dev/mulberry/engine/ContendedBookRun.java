@@ -1,7 +1,6 @@
 package dev.mulberry.engine;
 
 import static dev.mulberry.engine.TestSite.INSTRUMENT;
-import static dev.mulberry.engine.TestSite.TRADER;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,7 +15,6 @@ import dev.mulberry.engine.settings.PolicySettings;
 import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.protocol.PostingState;
 import dev.mulberry.protocol.Protocol;
-import dev.mulberry.protocol.Side;
 import dev.mulberry.protocol.TimeInForce;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,7 +32,8 @@ import java.util.stream.Stream;
  *
  * <p>Two properties use a {@link SortedBook}. Each order gets, up to every price, what it would get from its own fills
  * and all that remains at the end. And a fill for which an order has waited takes nothing that an older waiting order
- * needs, as far as its site knows. A fill at once yields to no order.
+ * needs, as far as its site knows. A fill at once yields to no order. Also, an order expires only if its site knows
+ * that older ones leave it nothing, and one that has waited has one fill per posting, made before its wait ends.
  */
 final class ContendedBookRun {
     private static final long BASE_PRICE = 1_000_000;
@@ -43,13 +42,14 @@ final class ContendedBookRun {
     private static final long PRICE_TICK = 1000;
 
     private static final int PRICE_COUNT = 3;
+    private static final int MAX_BLOCK_COUNT = 4;
     private static final long UNIT = 1000;
     private static final int SHORT_PARK_IDLE_MILLIS = 200;
 
     /** Allows for a reduction, a claim that is served too late for the rate limit, and a second claim. */
     private static final int QUOTA_WAIT_MILLIS = 500;
 
-    private record SentOrder(long id, long limitPrice, long quantity, long minQuantity) {}
+    private record SentOrder(long id, int site, long limitPrice, long quantity, long minQuantity) {}
 
     private final long seed;
     private final SplittableRandom random;
@@ -67,6 +67,8 @@ final class ContendedBookRun {
     private final int[] maxDelayMillis = new int[MAX_SITE_COUNT];
     private final Set<Integer> claimingSites = new HashSet<>();
     private final List<Runnable> priorityChecks = new ArrayList<>();
+    private final List<Runnable> expiryChecks = new ArrayList<>();
+    private int blockCount;
     private long lastId;
 
     ContendedBookRun(long seed, int rulesVersion) {
@@ -113,28 +115,23 @@ final class ContendedBookRun {
 
         venue.getSites().forEach(site -> site.engine.releaseMemory());
         priorityChecks.forEach(Runnable::run);
+        expiryChecks.forEach(Runnable::run);
         List<Event> events = listEvents(venue.getSite(0));
         orders.values().forEach(order -> checkFills(order, events));
+        orders.values().forEach(order -> checkWait(order, events));
         transferNanos.forEach(this::checkTransferRate);
         return priorityChecks.size();
     }
 
     private void setDelay(TestSite site, TestSite peer, int delayMillis) {
-        for (TestSite source : List.of(site, peer)) {
-            int destination = site.site + peer.site - source.site;
-            maxDelayMillis[source.site] = Math.max(maxDelayMillis[source.site], delayMillis);
-            venue.setDelay(source.site, destination, delayMillis);
-            source.commit(source.commands.writeSiteContact(
-                    destination, true, 2L * delayMillis * ShardClock.NANOS_PER_MILLI, 0));
-        }
+        venue.setLinkDelay(site, peer, delayMillis);
+        maxDelayMillis[site.site] = Math.max(maxDelayMillis[site.site], delayMillis);
+        maxDelayMillis[peer.site] = Math.max(maxDelayMillis[peer.site], delayMillis);
     }
 
     private void addPosting(long quantity) {
-        Posting posting = new Posting();
-        posting.id = ++lastId;
-        posting.price = BASE_PRICE + PRICE_TICK * random.nextInt(PRICE_COUNT);
-        posting.remainder = quantity;
-        drawSite().offer(posting.id, posting.price, quantity, 0);
+        Posting posting = new Posting(++lastId, BASE_PRICE + PRICE_TICK * random.nextInt(PRICE_COUNT), quantity);
+        venue.drawSite(random).offer(posting.id, posting.price, quantity, 0);
         postings.add(posting);
     }
 
@@ -149,13 +146,14 @@ final class ContendedBookRun {
 
     /** With a {@code maxGapMillis} of 0, each block rests and reaches every site before the next request. */
     private void sendBlocks(long postedQuantity, int maxGapMillis) {
-        for (int count = random.nextInt(1, 5); count > 0; count--) {
+        blockCount = random.nextInt(1, MAX_BLOCK_COUNT + 1);
+        for (int count = 0; count < blockCount; count++) {
             // Greedy matching is monotonic in what is offered only for multiples of the minimum fill quantity.
             long quantity = UNIT * Math.max(1, postedQuantity / UNIT * random.nextInt(2, 13) / 10);
             TimeInForce timeInForce = blocksRest ? TimeInForce.DAY : TimeInForce.get((short) random.nextInt(3));
             long limitPrice = BASE_PRICE + PRICE_TICK * (blocksRest ? PRICE_COUNT : random.nextInt(1, PRICE_COUNT));
             boolean isAllOrNone = timeInForce == TimeInForce.FOK || random.nextInt(3) == 0;
-            sendOrder(drawSite(), timeInForce, limitPrice, quantity, isAllOrNone ? quantity : 0);
+            sendOrder(venue.drawSite(random), timeInForce, limitPrice, quantity, isAllOrNone ? quantity : 0);
             advanceWithSmallOrders(maxGapMillis == 0 ? 2 * TestVenue.ROUND_TRIP_MILLIS : random.nextInt(maxGapMillis));
         }
     }
@@ -173,25 +171,26 @@ final class ContendedBookRun {
     }
 
     private void sendOrder(TestSite site, TimeInForce timeInForce, long limitPrice, long quantity, long minQuantity) {
-        SentOrder order = new SentOrder(++lastId, limitPrice, quantity, minQuantity);
+        SentOrder order = new SentOrder(++lastId, site.site, limitPrice, quantity, minQuantity);
         orders.put(order.id, order);
-        site.commit(site.commands.writeOrder(
-                TRADER,
+        site.buy(
                 order.id,
-                INSTRUMENT,
-                Side.BUY,
                 timeInForce,
                 limitPrice,
                 quantity,
                 minQuantity,
-                QUOTA_WAIT_MILLIS));
+                QUOTA_WAIT_MILLIS,
+                Protocol.DEFAULT_PRICE_PROTECTION_BPS);
     }
 
     private void recordEvent(TestSite site, Event event) {
         if (event.getType() == EventType.FILL || event.getType() == EventType.ORDER_EXPIRED) {
             checkLocalShares(site, event);
         }
-        if (event.getType() == EventType.TRANSFER) {
+        if (event.getType() == EventType.ORDER_EXPIRED) {
+            List<Event> events = listEvents(site);
+            expiryChecks.add(() -> checkExpiry(events));
+        } else if (event.getType() == EventType.TRANSFER) {
             transferNanos
                     .computeIfAbsent(List.of(site.site, event.getInt(EventField.SITE)), _ -> new ArrayList<>())
                     .add(site.nowNanos);
@@ -228,8 +227,59 @@ final class ContendedBookRun {
         requireEqualPrices(fills, matchOrder(order, 0, otherFills), "fills of order " + order.id);
     }
 
+    /** A last attempt takes whatever its site has, and so would hide claims that never succeed. */
+    private void checkWait(SentOrder order, List<Event> events) {
+        List<Event> answers = events.stream()
+                .filter(event -> event.getRequestId() == order.id)
+                .toList();
+        List<Fill> fills = Fill.listFills(answers);
+        if (blocksRest || fills.isEmpty() || answers.getFirst().getType() == EventType.FILL) {
+            return;
+        }
+        Event firstFill = answers.get(1);
+        assertThat(firstFill.getTimestamp() - answers.getFirst().getTimestamp())
+                .as("wait in nanoseconds of order %d of seed %d", order.id, seed)
+                .isLessThan((QUOTA_WAIT_MILLIS - TestVenue.TICK_MILLIS) * ShardClock.NANOS_PER_MILLI);
+        // Only four blocks in a busy book can congest it, which makes orders gather.
+        if (blockCount < MAX_BLOCK_COUNT || smallOrderSites == 0) {
+            assertThat(fills)
+                    .as("postings that order %d of seed %d has filled", order.id, seed)
+                    .extracting(Fill::postingId)
+                    .doesNotHaveDuplicates();
+        }
+    }
+
     /** The last of {@code events}, which are all that its site had, is a fill of a waiting order. */
     private void checkPriority(List<Event> events) {
+        List<Fill> fillsAfter = new ArrayList<>(Fill.listFills(events));
+        List<Fill> fillsBefore = new ArrayList<>(fillsAfter.subList(0, fillsAfter.size() - 1));
+        for (Event older : listOlderOrders(events)) {
+            List<Fill> fills = matchRemainder(older, fillsAfter);
+            List<Fill> expectedFills = matchRemainder(older, fillsBefore);
+            requireEqualPrices(
+                    fills,
+                    expectedFills,
+                    "fills that order " + events.getLast().getRequestId() + " leaves to order " + older.getRequestId());
+            fillsAfter.addAll(fills);
+            fillsBefore.addAll(expectedFills);
+        }
+    }
+
+    /**
+     * Likewise for an expiry. An order that yielded to a younger one would be gone before that one's fill is checked.
+     */
+    private void checkExpiry(List<Event> events) {
+        List<Fill> fills = new ArrayList<>(Fill.listFills(events));
+        listOlderOrders(events).forEach(older -> fills.addAll(matchRemainder(older, fills)));
+        assertThat(matchRemainder(events.getLast(), fills))
+                .as(
+                        "fills that are left for the expired order %d of seed %d",
+                        events.getLast().getRequestId(), seed)
+                .isEmpty();
+    }
+
+    /** Returns the last event of each order that is older than that of the last event and has not expired, by age. */
+    private List<Event> listOlderOrders(List<Event> events) {
         Map<Long, Event> firstEvents = new HashMap<>();
         Map<Long, Event> lastEvents = new HashMap<>();
         for (Event event : events) {
@@ -238,36 +288,24 @@ final class ContendedBookRun {
                 lastEvents.put(event.getRequestId(), event);
             }
         }
-        long fillOrderId = events.getLast().getRequestId();
-        List<Fill> fillsAfter = new ArrayList<>(listFills(events.stream()));
-        List<Fill> fillsBefore = new ArrayList<>(fillsAfter.subList(0, fillsAfter.size() - 1));
-        firstEvents.values().stream()
-                .sorted(Comparator.comparingLong(Event::getTimestamp))
-                .takeWhile(first ->
-                        first.getTimestamp() < firstEvents.get(fillOrderId).getTimestamp())
+        return firstEvents.values().stream()
+                .sorted(Comparator.comparingLong(Event::getTimestamp)
+                        .thenComparingInt(first -> orders.get(first.getRequestId()).site))
+                .takeWhile(first -> first.getRequestId() != events.getLast().getRequestId())
                 .map(first -> lastEvents.get(first.getRequestId()))
                 .filter(last -> last.getType() != EventType.ORDER_EXPIRED)
-                .forEach(last -> {
-                    SentOrder older = orders.get(last.getRequestId());
-                    List<Fill> fills = matchOrder(older, last.get(EventField.FILLED_QUANTITY), fillsAfter);
-                    List<Fill> expectedFills = matchOrder(older, last.get(EventField.FILLED_QUANTITY), fillsBefore);
-                    requireEqualPrices(
-                            fills, expectedFills, "fills that order " + fillOrderId + " leaves to order " + older.id);
-                    fillsAfter.addAll(fills);
-                    fillsBefore.addAll(expectedFills);
-                });
+                .toList();
+    }
+
+    private List<Fill> matchRemainder(Event lastEvent, List<Fill> earlierFills) {
+        return matchOrder(
+                orders.get(lastEvent.getRequestId()), lastEvent.get(EventField.FILLED_QUANTITY), earlierFills);
     }
 
     /** Returns what the rest of {@code order} would get from one book after {@code earlierFills}. */
     private List<Fill> matchOrder(SentOrder order, long filled, List<Fill> earlierFills) {
         SortedBook book = new SortedBook(minFillQuantity);
-        for (Posting posting : postings) {
-            Posting copy = new Posting();
-            copy.id = posting.id;
-            copy.price = posting.price;
-            copy.remainder = posting.remainder;
-            book.addPosting(copy);
-        }
+        postings.forEach(posting -> book.addPosting(new Posting(posting.id, posting.price, posting.remainder)));
         earlierFills.forEach(fill -> book.applyFill(fill, seed));
         return book.matchOrder(order.limitPrice, order.quantity - filled, order.minQuantity - filled);
     }
@@ -285,9 +323,7 @@ final class ContendedBookRun {
     }
 
     private static List<Fill> listFills(Stream<Event> events) {
-        return events.filter(event -> event.getType() == EventType.FILL)
-                .map(CentralBookRun::readFill)
-                .toList();
+        return Fill.listFills(events.toList());
     }
 
     /** The limit is one transfer per slot of one one-way delay. A deferred one may share its slot with a push. */
@@ -305,9 +341,5 @@ final class ContendedBookRun {
                 .filter(fill -> fill.price() <= price)
                 .mapToLong(Fill::quantity)
                 .sum();
-    }
-
-    private TestSite drawSite() {
-        return venue.getSite(random.nextInt(MAX_SITE_COUNT));
     }
 }

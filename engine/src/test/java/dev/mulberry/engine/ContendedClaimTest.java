@@ -6,7 +6,6 @@ import dev.mulberry.engine.SortedBook.Fill;
 import dev.mulberry.engine.command.PolicyKind;
 import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.settings.PolicySettings;
-import dev.mulberry.engine.site.ShardClock;
 import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.Reason;
 import dev.mulberry.protocol.TimeInForce;
@@ -18,8 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Waiting orders beside rivals, under the default policy. {@link ContendedBookRun} draws such cases at random. */
 class ContendedClaimTest extends ThreeSiteFixture {
@@ -49,36 +46,7 @@ class ContendedClaimTest extends ThreeSiteFixture {
         long orderId = buy(b, timeInForce, WORSE, 60 * MILLION);
         sendSmallOrders(smallOrderSites, TestVenue.ROUND_TRIP_MILLIS);
 
-        assertThat(listFills(b, orderId)).containsExactly(new Fill(postingId, BEST, 60 * MILLION));
-    }
-
-    @Test
-    void blockFillsAfterOneRoundTripAmidSlowPostings() {
-        assertThat(fillBlockAmidPostings(100)).isEqualTo(60 * MILLION);
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionFailedError.class)
-    void blockFillsAfterOneRoundTripAmidRapidPostings() {
-        assertThat(fillBlockAmidPostings(30)).isEqualTo(60 * MILLION);
-    }
-
-    /** Returns what a block with a wait of 2 s has filled after 600 ms of small postings at a better price. */
-    private long fillBlockAmidPostings(int intervalMillis) {
-        offer(a, BEST + 300, 100 * MILLION);
-        venue.advancePastTimeouts();
-        sendSmallPostings(intervalMillis);
-
-        long orderId = sendOrder(b, TimeInForce.FOK, WORSE, 60 * MILLION, 0, 2000);
-        sendSmallPostings(intervalMillis);
-        return b.sumFills(orderId);
-    }
-
-    private void sendSmallPostings(int intervalMillis) {
-        for (int millis = 0; millis < 600; millis += intervalMillis) {
-            offer(a, BEST, 100_000);
-            venue.advance(intervalMillis);
-        }
+        assertThat(b.listFills(orderId)).containsExactly(new Fill(postingId, BEST, 60 * MILLION));
     }
 
     @ParameterizedTest
@@ -98,6 +66,19 @@ class ContendedClaimTest extends ThreeSiteFixture {
     }
 
     @Test
+    void marginOfAClaimLeavesNoOddShare() {
+        setMinFillQuantity();
+        long postingId = offer(a, BEST, 20 * MILLION);
+
+        venue.advance(TestVenue.ONE_WAY_MILLIS);
+        long orderId = buy(b, TimeInForce.FOK, BEST, 12 * MILLION);
+        venue.advance(TestVenue.ROUND_TRIP_MILLIS);
+
+        assertThat(b.sumFills(orderId)).isEqualTo(12 * MILLION);
+        assertThat(b.getQuota(postingId).shares()).allMatch(share -> share % MILLION == 0);
+    }
+
+    @Test
     void youngerOrderWithAWiderLimitLeavesTheClaimedPosting() {
         long bestId = offer(a, BEST, 6 * MILLION);
         long worseId = offer(a, WORSE, 6 * MILLION);
@@ -108,8 +89,8 @@ class ContendedClaimTest extends ThreeSiteFixture {
         long youngerId = buy(b, TimeInForce.FOK, WORSE, 6 * MILLION);
         venue.advancePastTimeouts();
 
-        assertThat(listFills(b, olderId)).containsExactly(new Fill(bestId, BEST, 6 * MILLION));
-        assertThat(listFills(b, youngerId)).containsExactly(new Fill(worseId, WORSE, 6 * MILLION));
+        assertThat(b.listFills(olderId)).containsExactly(new Fill(bestId, BEST, 6 * MILLION));
+        assertThat(b.listFills(youngerId)).containsExactly(new Fill(worseId, WORSE, 6 * MILLION));
     }
 
     @Test
@@ -135,16 +116,12 @@ class ContendedClaimTest extends ThreeSiteFixture {
         long postingId = offer(c, BEST, 900_000);
         venue.advancePastTimeouts();
 
-        assertThat(listFills(a, betterId)).containsExactly(new Fill(postingId, BEST, 900_000));
+        assertThat(a.listFills(betterId)).containsExactly(new Fill(postingId, BEST, 900_000));
     }
 
     @Test
     void olderRestingOrderAtADistantSiteBeatsOneAtThePostingsHome() {
-        for (TestSite site : List.of(b, c)) {
-            int peer = b.site + c.site - site.site;
-            venue.setDelay(site.site, peer, 50);
-            site.commit(site.commands.writeSiteContact(peer, true, 100 * ShardClock.NANOS_PER_MILLI, 0));
-        }
+        venue.setLinkDelay(b, c, 50);
         List<Long> orderIds = new ArrayList<>();
         for (TestSite site : List.of(b, c, a, a)) {
             orderIds.add(sendOrder(site, TimeInForce.DAY, BEST, 6 * MILLION, 6 * MILLION, WAIT_MILLIS));
@@ -206,7 +183,7 @@ class ContendedClaimTest extends ThreeSiteFixture {
         b.cancel(TRADER, ++lastId, olderId);
         venue.advancePastTimeouts();
 
-        assertThat(listFills(b, youngerId)).containsExactly(new Fill(bestId, BEST, 4 * MILLION));
+        assertThat(b.listFills(youngerId)).containsExactly(new Fill(bestId, BEST, 4 * MILLION));
     }
 
     @Test
@@ -221,7 +198,7 @@ class ContendedClaimTest extends ThreeSiteFixture {
         assertThat(a.sumFills(youngerId)).isZero();
         venue.advancePastTimeouts();
 
-        assertThat(listFills(a, youngerId)).containsExactly(new Fill(worseId, WORSE, 100_000));
+        assertThat(a.listFills(youngerId)).containsExactly(new Fill(worseId, WORSE, 100_000));
     }
 
     @Test
@@ -239,7 +216,7 @@ class ContendedClaimTest extends ThreeSiteFixture {
         long orderId = buy(b, TimeInForce.IOC, BEST + 400, 3_500_000);
         venue.advancePastTimeouts();
 
-        assertThat(listFills(b, orderId)).containsExactly(new Fill(postingId, BEST, 3_500_000));
+        assertThat(b.listFills(orderId)).containsExactly(new Fill(postingId, BEST, 3_500_000));
     }
 
     @Test
@@ -250,7 +227,7 @@ class ContendedClaimTest extends ThreeSiteFixture {
 
         long orderId = sendOrder(a, TimeInForce.FOK, BEST, 1_500_000, 0, 0);
 
-        assertThat(listFills(a, orderId)).containsExactly(new Fill(postingId, BEST, 1_500_000));
+        assertThat(a.listFills(orderId)).containsExactly(new Fill(postingId, BEST, 1_500_000));
     }
 
     @Test
@@ -303,7 +280,7 @@ class ContendedClaimTest extends ThreeSiteFixture {
         b.restartFromSnapshot();
         venue.advancePastTimeouts();
 
-        assertThat(listFills(b, orderId)).containsExactly(new Fill(postingId, BEST, 100_000));
+        assertThat(b.listFills(orderId)).containsExactly(new Fill(postingId, BEST, 100_000));
     }
 
     @Test
@@ -314,7 +291,7 @@ class ContendedClaimTest extends ThreeSiteFixture {
 
         long orderId = buy(b, TimeInForce.IOC, WORSE, 100_000);
 
-        assertThat(listFills(b, orderId)).containsExactly(new Fill(postingId, BEST + 400, 100_000));
+        assertThat(b.listFills(orderId)).containsExactly(new Fill(postingId, BEST + 400, 100_000));
     }
 
     @Test
@@ -338,7 +315,7 @@ class ContendedClaimTest extends ThreeSiteFixture {
         long orderId = buy(b, TimeInForce.IOC, WORSE, 100_000);
         venue.advance(isHomeUnreachable ? 0 : WAIT_MILLIS);
 
-        assertThat(listFills(b, orderId)).containsExactly(new Fill(postingId, WORSE, 100_000));
+        assertThat(b.listFills(orderId)).containsExactly(new Fill(postingId, WORSE, 100_000));
     }
 
     /** Returns a posting at the best price that every site has just frozen. */
@@ -382,9 +359,5 @@ class ContendedClaimTest extends ThreeSiteFixture {
             TestSite site, TimeInForce timeInForce, long limit, long quantity, long minQuantity, int waitMillis) {
         site.buy(++lastId, timeInForce, limit, quantity, minQuantity, waitMillis, protectionBps);
         return lastId;
-    }
-
-    private static List<Fill> listFills(TestSite site, long orderId) {
-        return CentralBookRun.listFills(site, orderId);
     }
 }

@@ -2,6 +2,9 @@ package dev.mulberry.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.engine.event.Event;
+import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -11,7 +14,18 @@ import java.util.List;
  * the engine.
  */
 final class SortedBook {
-    record Fill(long postingId, long price, long quantity) {}
+    record Fill(long postingId, long price, long quantity) {
+        /** Returns the fills among {@code events}. */
+        static List<Fill> listFills(List<Event> events) {
+            return events.stream()
+                    .filter(event -> event.getType() == EventType.FILL)
+                    .map(fill -> new Fill(
+                            fill.get(EventField.POSTING_REQUEST_ID),
+                            fill.get(EventField.PRICE),
+                            fill.get(EventField.QUANTITY)))
+                    .toList();
+        }
+    }
 
     static final class Posting {
         long id;
@@ -19,6 +33,12 @@ final class SortedBook {
         long remainder;
         long filled;
         long minQuantity;
+
+        Posting(long id, long price, long remainder) {
+            this.id = id;
+            this.price = price;
+            this.remainder = remainder;
+        }
     }
 
     private final List<Posting> postings = new ArrayList<>();

@@ -303,6 +303,10 @@ final class TestSite implements EngineListener {
         return findAnswers(requestId).getLast();
     }
 
+    List<SortedBook.Fill> listFills(long orderRequestId) {
+        return SortedBook.Fill.listFills(findAnswers(orderRequestId));
+    }
+
     long sumFills(long orderRequestId) {
         return findAnswers(orderRequestId).stream()
                 .filter(event -> event.getType() == EventType.FILL)

@@ -12,6 +12,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 
 /** Three engines joined by links with delay, in virtual time. Every site relays every log. */
 final class TestVenue {
@@ -67,6 +68,19 @@ final class TestVenue {
 
     void setDelay(int source, int destination, int delayMillis) {
         links[source][destination].delayMillis = delayMillis;
+    }
+
+    /** Sets the delay of both directions, and tells both sites the round trip. */
+    void setLinkDelay(TestSite first, TestSite second, int delayMillis) {
+        long roundTripNanos = 2L * delayMillis * ShardClock.NANOS_PER_MILLI;
+        setDelay(first.site, second.site, delayMillis);
+        setDelay(second.site, first.site, delayMillis);
+        first.commit(first.commands.writeSiteContact(second.site, true, roundTripNanos, 0));
+        second.commit(second.commands.writeSiteContact(first.site, true, roundTripNanos, 0));
+    }
+
+    TestSite drawSite(RandomGenerator random) {
+        return getSite(random.nextInt(MAX_SITE_COUNT));
     }
 
     /** Cuts or heals one direction. A cut loses what is on the way. */

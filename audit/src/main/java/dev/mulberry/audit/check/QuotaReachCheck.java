@@ -155,7 +155,7 @@ final class QuotaReachCheck implements SiteReplay.Listener {
         int instrumentId = event.book().instrumentId();
         switch (event.type()) {
             case "FILL" -> applyFill(event);
-            case "RELEASE", "QUOTA_REQUESTED", "FIRM_QUOTA_REQUESTED", "FILLS_CLAIMED" ->
+            case "RELEASE", "QUOTA_REQUESTED", "FIRM_QUOTA_REQUESTED", "FILLS_CLAIMED", "EARLIER_FILLS_CLAIMED" ->
                 refusalSeconds.remove(instrumentId);
             case "ORDER_QUEUED" -> newOrders.remove(getName(event));
             case "ORDER_RESTING" -> {

@@ -20,6 +20,7 @@ public enum EventFilter {
             "QUOTA_REQUESTED",
             "FIRM_QUOTA_REQUESTED",
             "FILLS_CLAIMED",
+            "EARLIER_FILLS_CLAIMED",
             "TRANSFER",
             "PARK",
             "RELEASE",

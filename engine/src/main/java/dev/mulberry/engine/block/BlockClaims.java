@@ -2,6 +2,7 @@ package dev.mulberry.engine.block;
 
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
+import dev.mulberry.clock.HybridTimestamp;
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
 import dev.mulberry.engine.event.EventType;
@@ -36,6 +37,7 @@ public final class BlockClaims {
     private final Policies policies;
     private final DeferredSupplies deferredSupplies;
     private final ClaimSupplier supplier;
+    private final Claim ownClaim = new Claim();
 
     public BlockClaims(
             ShardState state,
@@ -74,7 +76,7 @@ public final class BlockClaims {
             queue.loadClaims(order.getBook(), row);
             timestamp = queue.truncateAtOrder(row);
         }
-        log.append(log.beginEvent(EventType.FILLS_CLAIMED)
+        log.append(beginClaim(row, order)
                 .set(EventField.INSTRUMENT_ID, order.getInstrumentId())
                 .set(
                         EventField.SIDE,
@@ -89,7 +91,40 @@ public final class BlockClaims {
         if (hasRested && orders.getFirstClaimIndex(row) == 0) {
             orders.setFirstClaimIndex(row, state.logs().getLastIndex(state.getLocalSite()));
         }
+        if (policies.hasContentionRules() && orders.getFirstClaimTimestamp(row) == 0) {
+            orders.setFirstClaimTimestamp(row, state.clock().getLastTimestamp());
+        }
         return requester.computeRetryNanos(row, RETRY_MARGIN_NANOS);
+    }
+
+    /**
+     * The first claim that a change of the book makes an order repeat includes that change, and no later one. An order
+     * that awaited them all would never fill amid rapid quotes. See journal/decisions/contended-claims.md.
+     */
+    private Event beginClaim(int row, Order order) {
+        long nowTimestamp = HybridTimestamp.computeNext(
+                state.clock().getLastTimestamp(), state.clock().getWallNanos());
+        if (orders.getMaxChangeTimestamp(row) == WaitingOrders.NEVER && hasChangedSinceFirstClaim(row, order)) {
+            orders.setMaxChangeTimestamp(row, nowTimestamp);
+        }
+        long maxChangeTimestamp = orders.getMaxChangeTimestamp(row);
+        return maxChangeTimestamp == WaitingOrders.NEVER
+                ? log.beginEvent(EventType.FILLS_CLAIMED)
+                : log.beginEvent(EventType.EARLIER_FILLS_CLAIMED)
+                        .set(EventField.AGE_MILLIS, (nowTimestamp - maxChangeTimestamp) / ShardClock.NANOS_PER_MILLI);
+    }
+
+    private boolean hasChangedSinceFirstClaim(int row, Order order) {
+        if (orders.getFirstClaimTimestamp(row) == 0) {
+            return false;
+        }
+        queue.loadClaims(order.getBook(), row);
+        queue.truncateAtOrder(row);
+        match.takeClaims(order.getBook(), queue);
+        ownClaim.loadOrder(
+                order, Long.MAX_VALUE, state.getLocalSite(), state.contacts().getAvailableSites());
+        match.matchClaim(ownClaim);
+        return match.findLatestChangeTimestamp(ownClaim) > orders.getFirstClaimTimestamp(row);
     }
 
     /**

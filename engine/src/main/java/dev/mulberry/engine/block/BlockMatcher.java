@@ -47,6 +47,7 @@ public final class BlockMatcher {
     private final ClaimQueue queue;
     private final CentralMatch match;
     private final ClaimCongestion congestion;
+    private final PendingReductions reductions;
     private final Claim claim = new Claim();
 
     public BlockMatcher(
@@ -69,6 +70,7 @@ public final class BlockMatcher {
         queue = claims.getQueue();
         match = claims.getMatch();
         congestion = new ClaimCongestion(state, policies);
+        reductions = new PendingReductions(state);
     }
 
     /**
@@ -97,15 +99,38 @@ public final class BlockMatcher {
         }
     }
 
+    /**
+     * Returns the best rank of the frozen postings that the order awaits, or {@link Postings#NO_RANK}. An order that
+     * has nothing more to expect from the changes up to its {@code maxChangeTimestamp} awaits all changes again.
+     */
+    public long findAwaitedFrozenRank(Order order, int row, boolean mayWait) {
+        long maxChangeTimestamp = orders.getMaxChangeTimestamp(row);
+        if (maxChangeTimestamp != WaitingOrders.NEVER) {
+            if (mayWait && allowsClaim(order, row)) {
+                long frozenRank = reductions.findBestRank(order, maxChangeTimestamp);
+                if (frozenRank != Postings.NO_RANK || hasFills(order, row)) {
+                    return frozenRank;
+                }
+            }
+            orders.resetClaimTimestamps(row);
+        }
+        return reductions.findBestRank(order, WaitingOrders.NEVER);
+    }
+
+    private boolean hasFills(Order order, int row) {
+        matchAfterEarlierClaims(order, row);
+        return match.getFillCount() > 0 && !match.isTruncated();
+    }
+
     public Result matchOrder(Order order, int row) {
         if (!loadEarlierClaims(order, row)) {
             return Result.MATCH_SHARES;
         }
         congestion.recordClaims(order.getBook(), queue);
-        int coveredCount = matchAfterEarlierClaims(order);
+        int coveredCount = matchAfterEarlierClaims(order, row);
         if (coveredCount < match.getFillCount() && !match.isTruncated() && mover.isReleaseImmediate()) {
             claims.releaseReserves();
-            coveredCount = matchAfterEarlierClaims(order);
+            coveredCount = matchAfterEarlierClaims(order, row);
         }
         if (match.isTruncated()) {
             return search.needsLongSearch() ? Result.SUSPENDED : Result.MATCH_SHARES;
@@ -119,6 +144,10 @@ public final class BlockMatcher {
         int fillCount = logFills(order, coveredCount);
         if (fillCount < match.getFillCount()) {
             return fillCount == 0 || fillCount == coveredCount ? Result.CLAIM : Result.SUSPENDED;
+        }
+        if (fillCount > 0 && claim.maxChangeTimestamp != WaitingOrders.NEVER) {
+            // The next attempt finds what the later changes offer to the rest of the order.
+            return Result.SUSPENDED;
         }
         if (bestTakenRank > order.getLimitRank()) {
             return Result.COMPLETE;
@@ -245,11 +274,18 @@ public final class BlockMatcher {
     }
 
     /** Returns how many of the order's first fills it can make now. */
-    private int matchAfterEarlierClaims(Order order) {
+    private int matchAfterEarlierClaims(Order order, int row) {
         match.takeClaims(order.getBook(), queue);
         claim.loadOrder(
                 order, Long.MAX_VALUE, state.getLocalSite(), state.contacts().getAvailableSites());
+        claim.maxChangeTimestamp = orders.getMaxChangeTimestamp(row);
         match.matchClaim(claim);
+        if (claim.maxChangeTimestamp != WaitingOrders.NEVER) {
+            long frozenRank = reductions.findBestRank(order, WaitingOrders.NEVER);
+            long skippedRank =
+                    Math.min(match.getBestSkippedRank(), frozenRank == Postings.NO_RANK ? Long.MAX_VALUE : frozenRank);
+            match.removeFillsAbove(claim, order.computeProtectedRank(skippedRank));
+        }
         return match.awaitsReduction() ? 0 : countCoveredFills(order);
     }
 

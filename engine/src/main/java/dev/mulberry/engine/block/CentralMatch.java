@@ -31,6 +31,7 @@ final class CentralMatch {
     private final Escrow escrow;
     private final Matcher matcher;
     private final SearchLimit search;
+    private final PendingReductions reductions;
 
     /**
      * For each posting that a claim has taken from, the offset in {@link #remainingHoldings} of what each site has
@@ -62,6 +63,12 @@ final class CentralMatch {
     private boolean truncated;
     private boolean awaitsReduction;
 
+    /** What the postings that the last claim has examined offer to it. */
+    private long offeredQuantity;
+
+    /** The best rank of which the last claim has left quota because the posting changed too late for it. */
+    private long bestSkippedRank;
+
     CentralMatch(ShardState state, Matcher matcher, SearchLimit search) {
         this.state = state;
         postings = state.postings();
@@ -69,6 +76,7 @@ final class CentralMatch {
         escrow = state.escrow();
         this.matcher = matcher;
         this.search = search;
+        reductions = new PendingReductions(state);
     }
 
     void beginBook(int newBook) {
@@ -91,13 +99,24 @@ final class CentralMatch {
     void takeClaims(int newBook, ClaimQueue queue) {
         beginBook(newBook);
         for (int index = 0; index < queue.getCount(); index++) {
-            matchClaim(queue.getClaim(index));
-            takeFills(queue.getClaim(index));
+            Claim claim = queue.getClaim(index);
+            matchClaim(claim);
+            if (getFillCount() == 0 && bestSkippedRank != Long.MAX_VALUE) {
+                // Its site will renew it without a maxChangeTimestamp.
+                claim.maxChangeTimestamp = Long.MAX_VALUE;
+                matchClaim(claim);
+            }
+            takeFills(claim);
             awaitsReduction |= hasContentionRules
                     && getFillCount() == 0
-                    && queue.getClaim(index).requiredQuantity > 1
-                    && postings.getFrozenPostings().containsBook(book);
+                    && claim.requiredQuantity > 1
+                    && mayFillAfterReductions(claim);
         }
+    }
+
+    private boolean mayFillAfterReductions(Claim claim) {
+        long frozenQuantity = reductions.sumFrozenQuantity(book, claim, Long.MAX_VALUE);
+        return frozenQuantity > 0 && (truncated || offeredQuantity + frozenQuantity >= claim.requiredQuantity);
     }
 
     /**
@@ -106,6 +125,8 @@ final class CentralMatch {
      */
     void matchClaim(Claim claim) {
         clearFills();
+        offeredQuantity = 0;
+        bestSkippedRank = Long.MAX_VALUE;
         long remaining = claim.quantity;
         int posting = trees.findFirstWeighted(book, Postings.WEIGHT_OFFERED);
         firstVisitCount += hasContentionRules ? 1 : 0;
@@ -123,6 +144,35 @@ final class CentralMatch {
         if (claim.quantity - remaining < claim.requiredQuantity) {
             clearFills();
         }
+    }
+
+    /** Returns the best rank of which the last claim has left quota at other sites, or {@code Long.MAX_VALUE}. */
+    long getBestSkippedRank() {
+        return bestSkippedRank;
+    }
+
+    /** Removes the last claim's fills above {@code maxRank}, except for those that it needs to reach its minimum. */
+    void removeFillsAbove(Claim claim, long maxRank) {
+        long missingQuantity = claim.requiredQuantity > 1 ? claim.requiredQuantity : 0;
+        int count = 0;
+        while (count < getFillCount() && (missingQuantity > 0 || postings.getRank(getPosting(count)) <= maxRank)) {
+            missingQuantity -= getQuantity(count++);
+        }
+        while (getFillCount() > count) {
+            fillPostings.removeAt(getFillCount() - 1);
+        }
+    }
+
+    /**
+     * Returns the latest change of a posting that {@code claim}, which was matched last, fills or will after a
+     * reduction.
+     */
+    long findLatestChangeTimestamp(Claim claim) {
+        long timestamp = reductions.findLatestTimestamp(book, claim);
+        for (int fill = 0; fill < getFillCount(); fill++) {
+            timestamp = Math.max(timestamp, postings.getChangeTimestamp(getPosting(fill)));
+        }
+        return timestamp;
     }
 
     /** Withholds the fills of {@code claim}, which was matched last, from later claims. */
@@ -225,6 +275,19 @@ final class CentralMatch {
         for (int site = 0; site < MAX_SITE_COUNT; site++) {
             holdings[site] = Sites.contains(claim.sourceSites, site) ? holdings[site] : 0;
             obtainable += holdings[site];
+        }
+        offeredQuantity += obtainable;
+        if (claim.maxChangeTimestamp != Long.MAX_VALUE
+                && postings.getChangeTimestamp(posting) > claim.maxChangeTimestamp) {
+            long share = Math.min(
+                    holdings[claim.site],
+                    claim.site == state.getLocalSite()
+                            ? escrow.getSpendableShare(posting)
+                            : escrow.getShare(posting, claim.site));
+            if (share < obtainable && !coversQuantity(posting, share, remaining)) {
+                bestSkippedRank = Math.min(bestSkippedRank, postings.getRank(posting));
+            }
+            obtainable = share;
         }
         long quantity = escrow.computeFillQuantity(
                 posting, obtainable, remaining, claim.requiredQuantity - (claim.quantity - remaining));

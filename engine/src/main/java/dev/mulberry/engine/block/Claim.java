@@ -3,6 +3,7 @@ package dev.mulberry.engine.block;
 import static dev.mulberry.engine.state.Table.NO_ROW;
 
 import dev.mulberry.engine.matching.Order;
+import dev.mulberry.engine.matching.WaitingOrders;
 
 /** What a waiting order of any site asks of a book. Instances are reused. */
 final class Claim {
@@ -16,6 +17,9 @@ final class Claim {
     long limitRank;
     long quantity;
     long requiredQuantity;
+
+    /** Of a posting that has changed after this timestamp, the claim takes only the share of its site. */
+    long maxChangeTimestamp;
 
     /** The row in {@link RemoteClaims}, or {@code NO_ROW} for an order of this site. */
     int remoteRow;
@@ -34,6 +38,7 @@ final class Claim {
         limitRank = order.getLimitRank();
         quantity = order.getRemaining();
         requiredQuantity = order.getRequiredQuantity();
+        maxChangeTimestamp = WaitingOrders.NEVER;
         remoteRow = NO_ROW;
     }
 

@@ -138,6 +138,7 @@ final class ClaimQueue {
                 orders.getTimestamp(row),
                 state.getLocalSite(),
                 state.contacts().getAvailableSites());
+        claims[count].maxChangeTimestamp = orders.getMaxChangeTimestamp(row);
     }
 
     int getCount() {

@@ -138,9 +138,14 @@ final class ClaimSupplier {
         }
         int posting = claimed.getPosting(index);
         long minFillQuantity = escrow.getMinFillQuantity(posting);
-        long quantity = state.controls()
-                .getInstruments()
-                .roundUpToLot(state.postings().getInstrumentId(posting), Math.max(part, minFillQuantity));
+        long quantity = part;
+        if (minFillQuantity > 0) {
+            // An odd share would leave an odd remainder, at which greedy matching fails all-or-none orders.
+            long multiple = Math.ceilDiv(part, minFillQuantity) * minFillQuantity;
+            quantity = Math.max(minFillQuantity, Math.min(multiple, computeMovableQuantity(index, source, recipient)));
+        }
+        quantity =
+                state.controls().getInstruments().roundUpToLot(state.postings().getInstrumentId(posting), quantity);
         quantity = holdings[source] - quantity < minFillQuantity ? holdings[source] : quantity;
         holdings[source] -= quantity;
         holdings[recipient] += quantity;

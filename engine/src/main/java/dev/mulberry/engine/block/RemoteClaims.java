@@ -4,12 +4,15 @@ import static dev.mulberry.engine.state.Table.NO_ROW;
 
 import dev.mulberry.engine.event.Event;
 import dev.mulberry.engine.event.EventField;
+import dev.mulberry.engine.event.EventType;
 import dev.mulberry.engine.ledger.Books;
 import dev.mulberry.engine.ledger.ShardState;
+import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.policy.Policies;
 import dev.mulberry.engine.site.Sites;
 import dev.mulberry.engine.state.KeyedRows;
 import dev.mulberry.engine.state.RowLayout;
+import java.util.concurrent.TimeUnit;
 
 /** The peers' claims, by book. A claim ends with its order, or expires unless the order repeats it. */
 final class RemoteClaims extends KeyedRows {
@@ -28,6 +31,9 @@ final class RemoteClaims extends KeyedRows {
     private static final int QUANTITY = LAYOUT.addLong();
     private static final int REQUIRED_QUANTITY = LAYOUT.addLong();
     private static final int RELEASED_QUANTITY = LAYOUT.addLong();
+
+    /** Stored as its distance from {@link WaitingOrders#NEVER}. */
+    private static final int MAX_CHANGE_TIMESTAMP = LAYOUT.addLong();
 
     private final ShardState state;
 
@@ -59,6 +65,10 @@ final class RemoteClaims extends KeyedRows {
         table.set(row, LIMIT_RANK, Books.computeRank(claimed.getSide(), claimed.get(EventField.PRICE)));
         table.set(row, QUANTITY, claimed.get(EventField.QUANTITY));
         table.set(row, REQUIRED_QUANTITY, claimed.get(EventField.MIN_QUANTITY));
+        if (claimed.getType() == EventType.EARLIER_FILLS_CLAIMED) {
+            long timestamp = claimed.getTimestamp() - TimeUnit.MILLISECONDS.toNanos(claimed.get(EventField.AGE_MILLIS));
+            table.set(row, MAX_CHANGE_TIMESTAMP, WaitingOrders.NEVER - timestamp);
+        }
         int maxCount = state.controls().getRulesVersion() >= Policies.CONTENTION_RULES_VERSION
                 ? MAX_CLAIMS_PER_BOOK
                 : RULES_6_MAX_CLAIMS_PER_BOOK;
@@ -108,6 +118,7 @@ final class RemoteClaims extends KeyedRows {
         claim.limitRank = table.get(row, LIMIT_RANK);
         claim.quantity = table.get(row, QUANTITY);
         claim.requiredQuantity = table.get(row, REQUIRED_QUANTITY);
+        claim.maxChangeTimestamp = WaitingOrders.NEVER - table.get(row, MAX_CHANGE_TIMESTAMP);
         claim.remoteRow = row;
         claim.orderRow = NO_ROW;
         claim.hasRested = false;

@@ -53,7 +53,10 @@ public enum EventField {
     /** The log position and the timestamp of a busted fill. */
     FILL_POSITION,
     FILL_TIMESTAMP,
-    /** For a repeated or deferred mass cancel, the time since a site first accepted it. */
+    /**
+     * For a repeated or deferred mass cancel, the time since a site first accepted it. For a claim, the time since the
+     * last change that it awaits.
+     */
     AGE_MILLIS,
     /**
      * The session that sent a mass cancel, which supersedes its lower ones of that scope; or 0. In OPERATOR_CANCEL and

@@ -248,6 +248,19 @@ public enum EventType {
      * {@link Event#UNKNOWN_SITE}.
      */
     FILLS_CLAIMED(72, INSTRUMENT_ID, SIDE, PRICE, QUANTITY, MIN_QUANTITY, PRIORITY_TIMESTAMP, SITE, FIRM_ID, ORDER_KEY),
+    /** A FILLS_CLAIMED that asks for no quota of the postings that have changed since AGE_MILLIS before it. */
+    EARLIER_FILLS_CLAIMED(
+            73,
+            INSTRUMENT_ID,
+            SIDE,
+            PRICE,
+            QUANTITY,
+            MIN_QUANTITY,
+            PRIORITY_TIMESTAMP,
+            SITE,
+            FIRM_ID,
+            ORDER_KEY,
+            AGE_MILLIS),
     /** A QUOTA_REQUESTED for an order of the firm FIRM_ID, which asks only for postings that this firm may trade. */
     FIRM_QUOTA_REQUESTED(
             100,

@@ -18,6 +18,7 @@ import dev.mulberry.protocol.RequestIdOrder;
  */
 final class Ledger {
     private static final int REDUCTION_ID_RULES_VERSION = 5;
+    private static final int REDUCTION_TIMESTAMP_RULES_VERSION = 7;
 
     private final ShardState state;
     private final Postings postings;
@@ -118,6 +119,7 @@ final class Ledger {
                     FIRM_QUOTA_REQUESTED,
                     QUOTE_PROTECTION_TRIGGERED,
                     FILLS_CLAIMED,
+                    EARLIER_FILLS_CLAIMED,
                     FRONTIER_MARKER,
                     OPERATOR_CANCEL,
                     PRE_OPEN_STARTED,
@@ -176,6 +178,9 @@ final class Ledger {
         int posting = requireTarget(event);
         recordAmendId(posting, event.getRequestId());
         escrow.setFlag(posting, Postings.FLAG_FROZEN, true);
+        if (state.controls().getRulesVersion() >= REDUCTION_TIMESTAMP_RULES_VERSION) {
+            postings.setReductionTimestamp(posting, event.getTimestamp());
+        }
         pending.removeAnswered(PendingRequests.KIND_FORWARDED_AMEND, origin, event);
         pending.add(PendingRequests.KIND_REDUCTION, origin, index, origin, event);
     }

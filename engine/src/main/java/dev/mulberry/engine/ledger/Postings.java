@@ -100,6 +100,9 @@ public final class Postings extends RequestRows {
     private final CircularLists accountLists;
     private final RecentTable closedTotals;
 
+    /** By posting, when its last reduction started. What a previous posting has left in a row precedes the next one. */
+    private final Table reductionTimestamps;
+
     /** The number of postings with a minimum. While it is 0, a fill need not read its book's row. */
     private long minimumCount;
 
@@ -123,6 +126,7 @@ public final class Postings extends RequestRows {
                 "postings.closedTotals",
                 Math.max(1, maxRetainedRequests / REQUESTS_PER_CLOSED_POSTING),
                 CLOSED_POSTINGS_PER_BUCKET);
+        reductionTimestamps = store.createTable("postings.reductionTimestamps", 1);
         store.addScalar("postings.minimumCount", () -> minimumCount, value -> minimumCount = value);
         reviewQueue = new RowQueue(store, "postings.reviewQueue", 1);
         meter = store.getRowMeter();
@@ -200,6 +204,17 @@ public final class Postings extends RequestRows {
     public long findBestRank(int book, int weight) {
         int posting = trees.findFirstWeighted(book, weight);
         return posting == NO_ROW ? NO_RANK : getRank(posting);
+    }
+
+    /** Returns when the posting was last posted, repriced, increased or frozen for a reduction. */
+    public long getChangeTimestamp(int posting) {
+        return Math.max(
+                Math.max(table.get(posting, POSTED_TIMESTAMP), trees.getMinorKey(posting)),
+                reductionTimestamps.get(posting, 0));
+    }
+
+    void setReductionTimestamp(int posting, long timestamp) {
+        reductionTimestamps.set(posting, 0, timestamp);
     }
 
     public long getPrice(int posting) {

@@ -65,6 +65,8 @@ public final class WaitingOrders extends RequestRows {
     private static final int PHASE = LAYOUT.addInt();
     private static final int MIN_RETRY_NANOS = LAYOUT.addLong();
     private static final int FIRST_CLAIM_INDEX = LAYOUT.addLong();
+    private static final int FIRST_CLAIM_TIMESTAMP = LAYOUT.addLong();
+    private static final int MAX_CHANGE_TIMESTAMP = LAYOUT.addLong();
 
     private static final int BOOK_QUEUED_QUANTITY = 0;
     private static final int BOOK_RESTING_COUNT = 1;
@@ -179,6 +181,32 @@ public final class WaitingOrders extends RequestRows {
 
     public void setFirstClaimIndex(int row, long index) {
         table.set(row, FIRST_CLAIM_INDEX, index);
+    }
+
+    /** Returns the timestamp of the first claim since {@link #resetClaimTimestamps}, or 0. */
+    public long getFirstClaimTimestamp(int row) {
+        return table.get(row, FIRST_CLAIM_TIMESTAMP);
+    }
+
+    public void setFirstClaimTimestamp(int row, long timestamp) {
+        table.set(row, FIRST_CLAIM_TIMESTAMP, timestamp);
+    }
+
+    /**
+     * Returns the timestamp after which the order awaits no {@linkplain Postings#getChangeTimestamp change} of a
+     * posting, or {@link #NEVER}. {@code row} is {@code NO_ROW} for a new order.
+     */
+    public long getMaxChangeTimestamp(int row) {
+        return row == NO_ROW ? NEVER : NEVER - table.get(row, MAX_CHANGE_TIMESTAMP);
+    }
+
+    public void setMaxChangeTimestamp(int row, long timestamp) {
+        table.set(row, MAX_CHANGE_TIMESTAMP, NEVER - timestamp);
+    }
+
+    public void resetClaimTimestamps(int row) {
+        setFirstClaimTimestamp(row, 0);
+        setMaxChangeTimestamp(row, NEVER);
     }
 
     /** Returns the shard time until which a resting order waits for a better price, or 0 if it does not. */

@@ -19,7 +19,6 @@ import dev.mulberry.engine.matching.WaitingOrders;
 import dev.mulberry.engine.matching.WaitingOrders.Phase;
 import dev.mulberry.engine.policy.Discount;
 import dev.mulberry.engine.policy.Policies;
-import dev.mulberry.engine.policy.QuotaGranter;
 import dev.mulberry.engine.policy.QuotaMover;
 import dev.mulberry.engine.policy.QuotaRequester;
 import dev.mulberry.engine.site.ShardClock;
@@ -36,9 +35,6 @@ import dev.mulberry.protocol.Reason;
  * continues at its timer.
  */
 final class OrderExecutor {
-    /** Resting orders poll on a common grid, so that they share entries. */
-    private static final long POLL_INTERVAL_NANOS = 250 * ShardClock.NANOS_PER_MILLI;
-
     /** No change of its book announces the end of a deferral, which lasts about a round trip. */
     private static final long DEFERRAL_INTERVAL_NANOS = 5 * ShardClock.NANOS_PER_MILLI;
 
@@ -104,7 +100,7 @@ final class OrderExecutor {
     private final BlockClaims claims;
     private final AllowanceGate allowanceGate;
     private final AllowancePriority allowancePriority;
-    private final PendingReductions reductions;
+    private final OrderTimers timers;
     private final AccountPacer pacer;
     private final PriceEvidence evidence;
     private final Order waitingOrder = new Order();
@@ -155,8 +151,8 @@ final class OrderExecutor {
         this.claims = claims;
         this.allowanceGate = allowanceGate;
         allowancePriority = new AllowancePriority(state, orders, allowanceGate, requester);
-        reductions = new PendingReductions(state);
         pacer = new AccountPacer(state);
+        timers = new OrderTimers(state, orders, policies, requester, pacer);
         evidence = new PriceEvidence(state, log);
     }
 
@@ -170,7 +166,7 @@ final class OrderExecutor {
             int row = orders.addOrder(order, clock.getLastTimestamp(), expiryNanos);
             orders.saveWaitTerms(row, order);
             beginWait(row);
-            extendDeadline(row, order.getQuotaWaitNanos());
+            timers.extendDeadline(row, order.getQuotaWaitNanos());
             scheduleNextAttempt(row, order, outcome);
         }
         state.controls().getQuoteProtections().triggerExhaustedAccounts();
@@ -215,6 +211,7 @@ final class OrderExecutor {
             orders.setSuspended(row, false);
             orders.setProtectionEndNanos(row, 0);
             orders.setFirstClaimIndex(row, 0);
+            orders.resetClaimTimestamps(row);
             orders.setAllowanceWaitNanos(row, WaitingOrders.NEVER);
             orders.setLacksAllowance(row, false);
             orders.leaveAllowanceQueue(row);
@@ -232,7 +229,8 @@ final class OrderExecutor {
     private void continueOrder(int row, long quantityAhead, Discount discount) {
         Order order = orders.loadOrder(row, waitingOrder);
         Outcome outcome;
-        if (checksDeadlines() && clock.getElapsedNanos() - MAX_TIMER_DELAY_NANOS > orders.getDeadlineNanos(row)) {
+        if (timers.checksDeadlines()
+                && clock.getElapsedNanos() - MAX_TIMER_DELAY_NANOS > orders.getDeadlineNanos(row)) {
             outcome = orders.isSuspended(row) ? Outcome.TIMED_OUT : classifyLateOrder(order);
         } else {
             outcome = runAttempt(order, row, quantityAhead, discount);
@@ -288,8 +286,8 @@ final class OrderExecutor {
 
     private Outcome matchAndPlan(Order order, int row, long quantityAhead, Discount discount) {
         hasMatched = true;
-        boolean mayWait = row == NO_ROW || clock.getShardTimeNanos() < getWaitEndNanos(row);
-        long frozenRank = reductions.findBestRank(order);
+        boolean mayWait = row == NO_ROW || clock.getShardTimeNanos() < timers.getWaitEndNanos(row);
+        long frozenRank = blockMatcher.findAwaitedFrozenRank(order, row, mayWait);
         return frozenRank == Postings.NO_RANK
                 ? matchWithinLimit(order, row, mayWait, quantityAhead, discount)
                 : matchDuringReduction(order, row, mayWait, quantityAhead, discount, frozenRank);
@@ -453,7 +451,7 @@ final class OrderExecutor {
         return !isNew(row)
                 && orders.hasTimer(row)
                 && (orders.getMinRetryNanos(row) == 0 || clock.getShardTimeNanos() < orders.getMinRetryNanos(row))
-                && !(awaitsBetterPrice && getWaitEndNanos(row) == WaitingOrders.NEVER);
+                && !(awaitsBetterPrice && timers.getWaitEndNanos(row) == WaitingOrders.NEVER);
     }
 
     private Outcome classifyShortage(Order order) {
@@ -570,7 +568,7 @@ final class OrderExecutor {
 
     private void scheduleNextAttempt(int row, Order order, Outcome outcome) {
         if (outcome == Outcome.SUSPENDED) {
-            suspendOrder(row);
+            timers.suspendOrder(row);
             return;
         }
         orders.setSuspended(row, false);
@@ -585,99 +583,28 @@ final class OrderExecutor {
         }
         if (!awaitsBetterPrice) {
             orders.setProtectionEndNanos(row, 0);
-        } else if (getWaitEndNanos(row) == WaitingOrders.NEVER) {
+        } else if (timers.getWaitEndNanos(row) == WaitingOrders.NEVER) {
             orders.setProtectionEndNanos(row, clock.getShardTimeNanos() + order.getQuotaWaitNanos());
         }
         if (outcome == Outcome.REQUEST_PLANNED) {
-            setRetryTimer(row, requester.sendRequest(row, order));
+            timers.setRetryTimer(row, requester.sendRequest(row, order));
             if (search.needsLongSearch()) {
-                suspendOrder(row);
+                timers.suspendOrder(row);
             }
         } else if (outcome == Outcome.CLAIM_PLANNED) {
-            setRetryTimer(row, claims.logClaim(row, order));
+            timers.setRetryTimer(row, claims.logClaim(row, order));
             claims.serveClaims(order.getBook());
         } else if (outcome == Outcome.DEFERRED) {
-            setTimer(row, clock.computeNextTick(DEFERRAL_INTERVAL_NANOS));
+            timers.setTimer(row, clock.computeNextTick(DEFERRAL_INTERVAL_NANOS));
         } else if (outcome == Outcome.KEEP_WAITING) {
             if (orders.getMinRetryNanos(row) != 0) {
                 // The outstanding request may have preceded the change of the book.
-                setTimer(row, orders.getMinRetryNanos(row));
+                timers.setTimer(row, orders.getMinRetryNanos(row));
             }
         } else if (policies.hasContentionRules()) {
-            restOrder(row, /* polls= */ outcome == Outcome.UNOBTAINABLE);
+            timers.restOrder(row, /* polls= */ outcome == Outcome.UNOBTAINABLE);
         } else if (outcome == Outcome.UNOBTAINABLE) {
-            setTimer(row, clock.computeNextTick(POLL_INTERVAL_NANOS));
+            timers.setTimer(row, clock.computeNextTick(OrderTimers.POLL_INTERVAL_NANOS));
         }
-    }
-
-    /**
-     * Ends the competition of a resting order until its book changes. It {@code polls} if quota exists, because
-     * whatever keeps it from that can end without such a change.
-     */
-    private void restOrder(int row, boolean polls) {
-        orders.setPhase(row, Phase.RESTED);
-        orders.setFirstClaimIndex(row, 0);
-        boolean isPolling = orders.getMinRetryNanos(row) != 0 && !orders.isGathering(row);
-        if (!polls) {
-            orders.resetRequestCount(row);
-            orders.setTimer(row, WaitingOrders.NEVER);
-        } else if (!isPolling || orders.getTimerNanos(row) > getWaitEndNanos(row)) {
-            setPacedTimer(row, clock.computeNextTick(POLL_INTERVAL_NANOS));
-            orders.setMinRetryNanos(row, Math.max(1, clock.getShardTimeNanos()));
-        }
-    }
-
-    /** A resting order repeats an unanswered request ever more rarely, but only while its book does not change. */
-    private void setRetryTimer(int row, long timeNanos) {
-        long delayNanos = setTimer(row, timeNanos);
-        long minRetryNanos = requester.computePromptRetryNanos() + delayNanos;
-        if (policies.hasContentionRules() && orders.isResting(row) && orders.getTimerNanos(row) > minRetryNanos) {
-            orders.setMinRetryNanos(row, minRetryNanos);
-        }
-    }
-
-    private void suspendOrder(int row) {
-        int accountId = orders.getAccountId(row);
-        orders.setSuspended(row, true);
-        orders.setTimer(row, clock.getShardTimeNanos() + pacer.getDelayNanos(accountId));
-        extendDeadline(row, pacer.getDelayNanos(accountId));
-        pacer.chargeRows(accountId, SearchLimit.LONG_WALK_ROWS);
-    }
-
-    /** Allows an attempt {@code delayNanos} from now. */
-    private void extendDeadline(int row, long delayNanos) {
-        if (checksDeadlines()) {
-            orders.raiseDeadline(row, clock.getElapsedNanos() + delayNanos);
-        }
-    }
-
-    private boolean checksDeadlines() {
-        return state.controls().getRulesVersion() >= ShardClock.DEADLINE_RULES_VERSION;
-    }
-
-    /** Sets the timer of an order that competes for quota, and returns the delay that pacing has added. */
-    private long setTimer(int row, long timeNanos) {
-        long delayNanos = setPacedTimer(row, timeNanos);
-        if (state.controls().getRulesVersion() >= QuotaGranter.PRICED_WITHHOLDING_RULES_VERSION) {
-            orders.markAwaitingQuota(row);
-        }
-        return delayNanos;
-    }
-
-    /** One posting can start the timers of any number of resting orders, so these are paced too. */
-    private long setPacedTimer(int row, long timeNanos) {
-        long delayNanos = 0;
-        if (orders.isResting(row)) {
-            delayNanos = pacer.getDelayNanos(orders.getAccountId(row));
-            pacer.chargeRows(orders.getAccountId(row), WorkBudget.ROWS_PER_STEP);
-        }
-        orders.setTimer(row, Math.min(timeNanos, getWaitEndNanos(row)) + delayNanos);
-        return delayNanos;
-    }
-
-    /** Returns the end of the order's quota wait. A resting order has one only while it awaits a better price. */
-    private long getWaitEndNanos(int row) {
-        long protectionEndNanos = orders.getProtectionEndNanos(row);
-        return protectionEndNanos != 0 ? protectionEndNanos : orders.getExpiryNanos(row);
     }
 }

@@ -155,7 +155,7 @@ public final class OrderProcessor {
         }
         switch (event.getType()) {
             case QUOTA_REQUESTED, FIRM_QUOTA_REQUESTED -> quotaGranter.serveRequest(origin, event);
-            case FILLS_CLAIMED -> claims.recordClaim(origin, event);
+            case FILLS_CLAIMED, EARLIER_FILLS_CLAIMED -> claims.recordClaim(origin, event);
             case ORDER_EXPIRED, ORDER_CANCELLED -> claims.recordOrderEnd(origin, event);
             default -> {}
         }

@@ -99,6 +99,7 @@ final class SiteExporter {
                     QUOTA_REQUESTED,
                     FIRM_QUOTA_REQUESTED,
                     FILLS_CLAIMED,
+                    EARLIER_FILLS_CLAIMED,
                     TRANSFER,
                     RELEASE -> true;
             default -> CancelForwarder.isCancel(type);

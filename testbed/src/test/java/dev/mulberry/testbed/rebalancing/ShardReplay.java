@@ -47,6 +47,7 @@ final class ShardReplay {
             EventType.QUOTA_REQUESTED,
             EventType.FIRM_QUOTA_REQUESTED,
             EventType.FILLS_CLAIMED,
+            EventType.EARLIER_FILLS_CLAIMED,
             EventType.TRANSFER,
             EventType.RELEASE);
 

@@ -1,4 +1,4 @@
-package dev.mulberry.engine.order;
+package dev.mulberry.engine.block;
 
 import static dev.mulberry.engine.state.Table.NO_ROW;
 import static dev.mulberry.protocol.Protocol.MAX_SITE_COUNT;
@@ -15,48 +15,73 @@ import dev.mulberry.engine.site.Sites;
 import dev.mulberry.protocol.Protocol;
 
 /** Finds the best price that an order could have once the pending reductions of its book have ended. */
-final class PendingReductions {
+public final class PendingReductions {
     private final ShardState state;
     private final Postings postings;
     private final Escrow escrow;
+    private final Claim orderClaim = new Claim();
 
-    PendingReductions(ShardState state) {
+    /** The results of the last search. Valid during one step, so not part of the state. */
+    private long bestRank;
+
+    private long latestTimestamp;
+
+    public PendingReductions(ShardState state) {
         this.state = state;
         postings = state.postings();
         escrow = state.escrow();
     }
 
-    /** Returns the best rank that a frozen posting will offer to {@code order}, or {@link Postings#NO_RANK}. */
-    long findBestRank(Order order) {
+    /**
+     * Returns the best rank that a posting which was frozen by {@code maxTimestamp} will offer to {@code order}, or
+     * {@link Postings#NO_RANK}.
+     */
+    public long findBestRank(Order order, long maxTimestamp) {
         return postings.getFrozenPostings().containsBook(order.getBook())
                         && state.controls().getRulesVersion() >= Policies.CONTENTION_RULES_VERSION
-                ? searchFrozenPostings(order)
+                ? searchFrozenPostings(order, maxTimestamp)
                 : Postings.NO_RANK;
     }
 
-    private long searchFrozenPostings(Order order) {
-        long bestRank = order.getLimitRank();
+    /** Returns the timestamp of the latest reduction that {@code claim} can use, or 0. */
+    long findLatestTimestamp(int book, Claim claim) {
+        sumFrozenQuantity(book, claim, Long.MAX_VALUE);
+        return latestTimestamp;
+    }
+
+    /** Returns what the postings that were frozen by {@code maxTimestamp} will offer to {@code claim}. */
+    long sumFrozenQuantity(int book, Claim claim, long maxTimestamp) {
+        bestRank = claim.limitRank;
+        latestTimestamp = 0;
         long frozenQuantity = 0;
         int visitedCount = 0;
-        for (FrozenPostings.Entry entry : postings.getFrozenPostings().listEntries(order.getBook())) {
+        for (FrozenPostings.Entry entry : postings.getFrozenPostings().listEntries(book)) {
             if (visitedCount++ == SearchLimit.SHORT_WALK_ROWS) {
                 break;
             }
             state.budget().spendRows(1);
             int posting = entry.posting();
-            int reduction = findReachableReduction(order, posting);
-            if (reduction == NO_ROW) {
+            int reduction = findReachableReduction(claim, posting);
+            if (reduction == NO_ROW || state.pending().getTimestamp(reduction) > maxTimestamp) {
                 continue;
             }
             long price = state.pending().getPrice(reduction);
             long rank =
                     price == Protocol.UNCHANGED ? entry.rank() : Books.computeRank(postings.getSide(posting), price);
             long quantity = computeReachableQuantity(posting, state.pending().getQuantity(reduction));
-            if (rank <= order.getLimitRank() && quantity > 0 && canFill(order, posting, quantity)) {
+            if (rank <= claim.limitRank && quantity > 0 && canFill(claim, posting, quantity)) {
                 bestRank = Math.min(bestRank, rank);
+                latestTimestamp = Math.max(latestTimestamp, state.pending().getTimestamp(reduction));
                 frozenQuantity += quantity;
             }
         }
+        return frozenQuantity;
+    }
+
+    private long searchFrozenPostings(Order order, long maxTimestamp) {
+        orderClaim.loadOrder(
+                order, Long.MAX_VALUE, state.getLocalSite(), state.contacts().getAvailableSites());
+        long frozenQuantity = sumFrozenQuantity(order.getBook(), orderClaim, maxTimestamp);
         if (frozenQuantity == 0) {
             return Postings.NO_RANK;
         }
@@ -67,10 +92,10 @@ final class PendingReductions {
     }
 
     /** Returns the posting's reduction if nothing else keeps the order from it, and otherwise {@code NO_ROW}. */
-    private int findReachableReduction(Order order, int posting) {
+    private int findReachableReduction(Claim claim, int posting) {
         if (postings.hasAnyFlag(posting, Postings.FLAGS_NOT_TRADABLE & ~Postings.FLAG_FROZEN)
                 || state.withdrawals().coversPosting(posting)
-                || state.isBlocked(order.getFirmId(), posting)
+                || state.isBlocked(claim.firmId, posting)
                 || !Sites.contains(state.contacts().getAvailableSites(), postings.getHome(posting))) {
             return NO_ROW;
         }
@@ -92,8 +117,8 @@ final class PendingReductions {
         return quantity;
     }
 
-    private boolean canFill(Order order, int posting, long quantity) {
-        return order.getRemaining() >= Math.min(quantity, postings.getMinQuantity(posting));
+    private boolean canFill(Claim claim, int posting, long quantity) {
+        return claim.quantity >= Math.min(quantity, postings.getMinQuantity(posting));
     }
 
     private long sumOfferedQuantity(Order order) {
