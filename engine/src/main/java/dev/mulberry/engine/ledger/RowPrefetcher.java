@@ -38,29 +38,55 @@ public final class RowPrefetcher {
     /** A smaller batch uses too few of the pools. */
     private static final int MIN_LOOKUPS_FOR_POOLS = 2;
 
+    /** The lookups share one array, because each array costs a small entry a cache miss. */
     private static final class Lookups {
-        final long[] firstKeys = new long[CAPACITY];
-        final long[] secondKeys = new long[CAPACITY];
-        final int[] accesses = new int[CAPACITY];
+        private static final int FIRST_KEY = 0;
+        private static final int SECOND_KEY = 1;
 
-        /** The order's account, for {@link #ACCESS_BEST_POSTING}. */
-        final int[] accountIds = new int[CAPACITY];
+        /** The access, and for {@link #ACCESS_BEST_POSTING} the order's account in the high half. */
+        private static final int ACCESS = 2;
 
         /** First the bucket, and then the row of its chain that has been reached. */
-        final int[] positions = new int[CAPACITY];
+        private static final int POSITION = 3;
 
+        private static final int WIDTH = 4;
+
+        private final long[] cells = new long[CAPACITY * WIDTH];
         int count;
 
+        long getFirstKey(int index) {
+            return cells[index * WIDTH + FIRST_KEY];
+        }
+
+        long getSecondKey(int index) {
+            return cells[index * WIDTH + SECOND_KEY];
+        }
+
+        long getAccess(int index) {
+            return cells[index * WIDTH + ACCESS];
+        }
+
+        int getPosition(int index) {
+            return (int) cells[index * WIDTH + POSITION];
+        }
+
+        void setPosition(int index, int position) {
+            cells[index * WIDTH + POSITION] = position;
+        }
+
+        void setLookup(int index, long firstKey, long secondKey, long access, int position) {
+            cells[index * WIDTH + FIRST_KEY] = firstKey;
+            cells[index * WIDTH + SECOND_KEY] = secondKey;
+            cells[index * WIDTH + ACCESS] = access;
+            setPosition(index, position);
+        }
+
         boolean hasKey(int index, long firstKey, long secondKey) {
-            return index >= 0 && firstKeys[index] == firstKey && secondKeys[index] == secondKey;
+            return index >= 0 && getFirstKey(index) == firstKey && getSecondKey(index) == secondKey;
         }
 
         void copyLookup(int source, int target, int position) {
-            firstKeys[target] = firstKeys[source];
-            secondKeys[target] = secondKeys[source];
-            accesses[target] = accesses[source];
-            accountIds[target] = accountIds[source];
-            positions[target] = position;
+            setLookup(target, getFirstKey(source), getSecondKey(source), getAccess(source), position);
         }
     }
 
@@ -108,8 +134,8 @@ public final class RowPrefetcher {
     public void addOrder(int accountId, int instrumentId, int postingSide) {
         addRequest(accountId);
         controls.addAccount(accountId);
-        bookLookups.accountIds[bookLookups.count] = accountId;
-        addBook(instrumentId, postingSide, ACCESS_BEST_POSTING);
+        long access = ((long) accountId << Integer.SIZE) | ACCESS_BEST_POSTING;
+        addLookup(bookLookups, books.getRows(), instrumentId, postingSide, access);
     }
 
     public void addPosting(int accountId, long requestId, int instrumentId, int access) {
@@ -137,12 +163,12 @@ public final class RowPrefetcher {
         loader.loadLines();
         controls.prefetchAllowances();
         for (int index = 0; index < postingLookups.count; index++) {
-            postingLookups.positions[index] = postings.getChain(postingLookups.positions[index]);
-            postings.prefetchPosting(postingLookups.positions[index], loader);
+            postingLookups.setPosition(index, postings.getChain(postingLookups.getPosition(index)));
+            postings.prefetchPosting(postingLookups.getPosition(index), loader);
         }
         for (int index = 0; index < bookLookups.count; index++) {
-            bookLookups.positions[index] = books.getRows().getChain(bookLookups.positions[index]);
-            prefetchBook(bookLookups.positions[index]);
+            bookLookups.setPosition(index, books.getRows().getChain(bookLookups.getPosition(index)));
+            prefetchBook(bookLookups.getPosition(index));
         }
         loader.loadLines();
         for (int pass = 0; pass < MAX_PASS_COUNT && getLookupCount() + innerEntryCount > 0; pass++) {
@@ -158,15 +184,12 @@ public final class RowPrefetcher {
     }
 
     /** A hot instrument repeats the keys of its two books, and their rows are cached. */
-    private void addLookup(Lookups lookups, KeyedRows rows, long firstKey, long secondKey, int access) {
+    private void addLookup(Lookups lookups, KeyedRows rows, long firstKey, long secondKey, long access) {
         int index = lookups.count;
         if (lookups.hasKey(index - 1, firstKey, secondKey) || lookups.hasKey(index - 2, firstKey, secondKey)) {
             return;
         }
-        lookups.firstKeys[index] = firstKey;
-        lookups.secondKeys[index] = secondKey;
-        lookups.accesses[index] = access;
-        lookups.positions[index] = rows.prefetchBucket(firstKey, secondKey, loader);
+        lookups.setLookup(index, firstKey, secondKey, access, rows.prefetchBucket(firstKey, secondKey, loader));
         // Beyond the capacity, a lookup is dropped. A branch for that rare case would deoptimize its callers.
         lookups.count = Math.min(index + 1, CAPACITY - 1);
     }
@@ -185,12 +208,12 @@ public final class RowPrefetcher {
         Lookups lookups = postingLookups;
         int remainingCount = 0;
         for (int index = 0; index < lookups.count; index++) {
-            int posting = lookups.positions[index];
-            if (postings.hasKey(posting, lookups.firstKeys[index], lookups.secondKeys[index])) {
-                prefetchReferences(posting, lookups.accesses[index]);
+            int posting = lookups.getPosition(index);
+            if (postings.hasKey(posting, lookups.getFirstKey(index), lookups.getSecondKey(index))) {
+                prefetchReferences(posting, (int) lookups.getAccess(index));
             } else if (postings.getNextInChain(posting) != NO_ROW) {
                 lookups.copyLookup(index, remainingCount, postings.getNextInChain(posting));
-                postings.prefetchPosting(lookups.positions[remainingCount++], loader);
+                postings.prefetchPosting(lookups.getPosition(remainingCount++), loader);
             }
         }
         lookups.count = remainingCount;
@@ -201,18 +224,18 @@ public final class RowPrefetcher {
         KeyedRows rows = books.getRows();
         int remainingCount = 0;
         for (int index = 0; index < lookups.count; index++) {
-            int book = lookups.positions[index];
-            if (rows.hasKey(book, lookups.firstKeys[index], lookups.secondKeys[index])) {
-                if (lookups.accesses[index] == ACCESS_BEST_POSTING) {
+            int book = lookups.getPosition(index);
+            if (rows.hasKey(book, lookups.getFirstKey(index), lookups.getSecondKey(index))) {
+                if ((int) lookups.getAccess(index) == ACCESS_BEST_POSTING) {
                     int best = trees.findFirstWeighted(book, Postings.WEIGHT_OFFERED);
                     postings.prefetchPosting(best, loader);
-                    controls.addOrder(lookups.accountIds[index], (int) lookups.firstKeys[index], best);
+                    controls.addOrder((int) (lookups.getAccess(index) >> Integer.SIZE), (int) lookups.getFirstKey(index), best);
                 } else {
                     trees.prefetchLaterRootEntries(book, loader);
                 }
             } else if (rows.getNextInChain(book) != NO_ROW) {
                 lookups.copyLookup(index, remainingCount, rows.getNextInChain(book));
-                prefetchBook(lookups.positions[remainingCount++]);
+                prefetchBook(lookups.getPosition(remainingCount++));
             }
         }
         lookups.count = remainingCount;
