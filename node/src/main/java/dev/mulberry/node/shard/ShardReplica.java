@@ -1,6 +1,7 @@
 package dev.mulberry.node.shard;
 
 import dev.mulberry.engine.EntryWriter;
+import dev.mulberry.engine.ObjectPrefetcher;
 import dev.mulberry.engine.ShardEngine;
 import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.event.Event;
@@ -59,6 +60,11 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     private final ShardServices services;
     private ShardService[] engineListeners;
     private ShardEngine engine;
+    private ObjectPrefetcher objectPrefetcher;
+
+    /** The announced entries that are yet to be applied. Only a hint. */
+    private int announcedEntryCount;
+
 
     private long confirmedIndex;
     private long lastEntryRowCount;
@@ -98,11 +104,19 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
 
     @Override
     public boolean announceEntry(DirectBuffer entry, int offset, int length) {
+        if (announcedEntryCount++ == 0) {
+            prefetchObjects();
+        }
         return engine.announceEntry(entry, offset, length);
     }
 
     @Override
     public void apply(DirectBuffer entry, int offset, int length) {
+        if (announcedEntryCount == 0) {
+            prefetchObjects();
+        } else {
+            announcedEntryCount--;
+        }
         if (isLeader() && (length >= MIN_TIMED_ENTRY_BYTES || length <= EntryWriter.HEADER_BYTES)) {
             long startNanos = loop.getTimeSource().getMonotonicNanos();
             engine.apply(entry, offset, length);
@@ -406,6 +420,13 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
         replica.requestPoll();
     }
 
+    /** A follower's batches are long enough to keep the objects in the cache. */
+    private void prefetchObjects() {
+        if (isLeader()) {
+            objectPrefetcher.loadObjects();
+        }
+    }
+
     private void checkProposal(int length) {
         if (!isLeader() || length > MAX_COMMAND_BYTES) {
             throw new IllegalStateException(
@@ -427,6 +448,8 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
 
     private void setEngine(ShardEngine newEngine) {
         engine = newEngine;
+        objectPrefetcher = new ObjectPrefetcher(newEngine);
+        announcedEntryCount = 0;
         upgradeCheckpoint.onSnapshot(newEngine);
         node.getEngineMemory().setEngine(shardId, newEngine.getMemory());
     }
