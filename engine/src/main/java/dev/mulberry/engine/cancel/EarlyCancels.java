@@ -8,6 +8,7 @@ import dev.mulberry.engine.state.RequestRows;
 import dev.mulberry.engine.state.RowLayout;
 import dev.mulberry.engine.state.RowScan;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
  * The cancels that another site has sent ahead of a backlog, whose targets this site has yet to import or receive. Rows
@@ -33,10 +34,17 @@ public final class EarlyCancels {
     private final KeyedRows rows;
     private final RowScan evictionScan;
 
+    /**
+     * An upper bound of the rows' target ids. A busy shard always has a few old rows, and new requests usually have
+     * higher ids, so they need no search. Derived.
+     */
+    private long maxTargetRequestId = Long.MIN_VALUE;
+
     public EarlyCancels(ShardState state) {
         this.state = state;
         rows = new KeyedRows(state.store(), "earlyCancels", LAYOUT);
         evictionScan = new RowScan(state.store(), "earlyCancels.evictionScan", rows);
+        state.store().addRestoreListener(this::computeMaxTargetRequestId);
     }
 
     /** Returns whether this site has neither the target nor an early cancel of it, and has room for a row. */
@@ -52,6 +60,7 @@ public final class EarlyCancels {
             evictNextRow();
         }
         int row = rows.insertRow(RequestRows.packIds(accountId, instrumentId), targetRequestId);
+        maxTargetRequestId = Math.max(maxTargetRequestId, targetRequestId);
         rows.getTable().set(row, CANCEL_ID, requestId);
         rows.getTable().set(row, EXPIRY_NANOS, state.clock().getShardTimeNanos() + RETENTION_NANOS);
     }
@@ -67,12 +76,12 @@ public final class EarlyCancels {
             return ABSENT;
         }
         long cancelId = rows.getTable().get(row, CANCEL_ID);
-        rows.deleteRow(row);
+        deleteRow(row);
         return cancelId;
     }
 
     private int findRow(int accountId, long targetRequestId, int instrumentId) {
-        return rows.getCount() == 0
+        return targetRequestId > maxTargetRequestId
                 ? NO_ROW
                 : rows.findRow(RequestRows.packIds(accountId, instrumentId), targetRequestId);
     }
@@ -84,7 +93,22 @@ public final class EarlyCancels {
         int row = evictionScan.takeNextRow();
         if (row != NO_ROW
                 && rows.getTable().get(row, EXPIRY_NANOS) <= state.clock().getShardTimeNanos()) {
-            rows.deleteRow(row);
+            deleteRow(row);
         }
+    }
+
+    private void deleteRow(int row) {
+        rows.deleteRow(row);
+        if (rows.getCount() == 0) {
+            maxTargetRequestId = Long.MIN_VALUE;
+        }
+    }
+
+    private void computeMaxTargetRequestId() {
+        maxTargetRequestId = IntStream.rangeClosed(NO_ROW + 1, rows.getLastRow())
+                .filter(rows::isLive)
+                .mapToLong(rows::getSecondKey)
+                .max()
+                .orElse(Long.MIN_VALUE);
     }
 }

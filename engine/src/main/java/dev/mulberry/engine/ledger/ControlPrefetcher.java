@@ -8,8 +8,8 @@ import dev.mulberry.engine.state.CacheLineLoader;
 
 /**
  * Loads the rows that the venue controls read when an order meets the best posting of its book. It extends the passes
- * of {@link RowPrefetcher}, and likewise only reads. An order without a firm costs one read, unless a dealer is
- * protected.
+ * of {@link RowPrefetcher}, and likewise only reads. Unless a dealer is protected, an order without a firm
+ * costs one read, and none in a venue without firms.
  */
 final class ControlPrefetcher {
     private final CacheLineLoader loader;
@@ -44,6 +44,9 @@ final class ControlPrefetcher {
 
     /** Takes the account of every order. Beyond the capacity, one is dropped. */
     void addAccount(int accountId) {
+        if (!counterparties.mayHaveFirms()) {
+            return;
+        }
         counterparties.prefetchFirmId(accountId, loader);
         orderAccountIds[accountCount] = accountId;
         accountCount = Math.min(accountCount + 1, orderAccountIds.length - 1);
@@ -51,7 +54,7 @@ final class ControlPrefetcher {
 
     /** Call once the lines of {@link #addAccount} have been loaded. */
     void prefetchAllowances() {
-        if (allowances.hasLimits() || allowances.countsAllFirms()) {
+        if (accountCount > 0 && (allowances.hasLimits() || allowances.countsAllFirms())) {
             for (int index = 0; index < accountCount; index++) {
                 allowances.prefetchFirm(counterparties.getFirmId(orderAccountIds[index]), loader);
             }

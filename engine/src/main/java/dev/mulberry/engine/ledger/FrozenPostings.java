@@ -18,10 +18,13 @@ public final class FrozenPostings {
 
     private final Int2ObjectHashMap<NavigableSet<Entry>> entriesByBook = new Int2ObjectHashMap<>();
 
+    /** Spares each order the cache misses of an empty map. */
+    private boolean isEmpty = true;
+
     FrozenPostings() {}
 
     public boolean containsBook(int book) {
-        return entriesByBook.containsKey(book);
+        return !isEmpty && entriesByBook.containsKey(book);
     }
 
     /** Returns the book's frozen postings, best price first. */
@@ -34,12 +37,14 @@ public final class FrozenPostings {
         entriesByBook
                 .computeIfAbsent(book, (int _) -> new TreeSet<>(BEST_FIRST))
                 .add(new Entry(rank, posting));
+        isEmpty = false;
     }
 
     void removePosting(int book, long rank, int posting) {
         Set<Entry> entries = entriesByBook.get(book);
         if (entries != null && entries.remove(new Entry(rank, posting)) && entries.isEmpty()) {
             entriesByBook.remove(book);
+            isEmpty = entriesByBook.isEmpty();
         }
     }
 }

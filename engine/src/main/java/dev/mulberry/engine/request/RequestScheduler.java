@@ -189,7 +189,7 @@ public final class RequestScheduler {
         return hasQueuedCancel()
                 || rules3MassCancels.hasJob()
                 || sweep.getNextStepNanos() != Long.MAX_VALUE
-                || hasHeldPostings()
+                || withdrawnRows.getHeldPostings().hasUndecidedScope()
                 || hasActiveScan();
     }
 
@@ -239,7 +239,7 @@ public final class RequestScheduler {
     }
 
     public boolean hasHeldPostings() {
-        return withdrawnRows.getHeldPostings().hasUndecidedScope();
+        return mayHaveRareWork() && withdrawnRows.getHeldPostings().hasUndecidedScope();
     }
 
     private void completeScanIfDone() {

@@ -34,6 +34,9 @@ public final class Counterparties {
     private int allocatedWordCount;
     private int defaultBlockCount;
 
+    /** False while {@link #firmIds} has no page, so that a venue without firms does not load it. Derived. */
+    private boolean hasFirms;
+
     Counterparties(StateStore store) {
         firmIds = store.createTable("counterparties.firmIds", 1);
         dealers = store.createTable("counterparties.dealers", DEALER_LAYOUT.getWidth());
@@ -45,10 +48,16 @@ public final class Counterparties {
                 value -> allocatedWordCount = (int) value);
         store.addScalar(
                 "counterparties.defaultBlockCount", () -> defaultBlockCount, value -> defaultBlockCount = (int) value);
+        store.addRestoreListener(() -> hasFirms = firmIds.getRowLimit() > 0);
     }
 
     public int getFirmId(int accountId) {
-        return firmIds.getInt(accountId >> 1, accountId & 1);
+        return hasFirms ? firmIds.getInt(accountId >> 1, accountId & 1) : NO_FIRM;
+    }
+
+    /** Returns false if no account has a firm. */
+    public boolean mayHaveFirms() {
+        return hasFirms;
     }
 
     public void prefetchFirmId(int accountId, CacheLineLoader loader) {
@@ -107,6 +116,7 @@ public final class Counterparties {
     public void setFirmId(int accountId, int firmId) {
         if (firmId != getFirmId(accountId)) {
             firmIds.setInt(accountId >> 1, accountId & 1, firmId);
+            hasFirms = true;
         }
     }
 
