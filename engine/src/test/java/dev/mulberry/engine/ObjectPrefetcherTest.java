@@ -7,7 +7,9 @@ import org.junit.jupiter.api.Test;
 class ObjectPrefetcherTest {
     @Test
     void everyHotObjectExists() {
-        assertThat(HotObjects.PATHS).filteredOn(path -> !ObjectPrefetcher.isValidPath(path)).isEmpty();
+        assertThat(HotObjects.PATHS)
+                .filteredOn(path -> !ObjectPrefetcher.isValidPath(path))
+                .isEmpty();
     }
 
     @Test

@@ -8,8 +8,8 @@ import dev.mulberry.engine.state.CacheLineLoader;
 
 /**
  * Loads the rows that the venue controls read when an order meets the best posting of its book. It extends the passes
- * of {@link RowPrefetcher}, and likewise only reads. Unless a dealer is protected, an order without a firm
- * costs one read, and none in a venue without firms.
+ * of {@link RowPrefetcher}, and likewise only reads. Unless a dealer is protected, an order without a firm costs one
+ * read, and none in a venue without firms.
  */
 final class ControlPrefetcher {
     private final CacheLineLoader loader;

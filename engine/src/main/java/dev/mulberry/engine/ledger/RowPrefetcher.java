@@ -229,7 +229,8 @@ public final class RowPrefetcher {
                 if ((int) lookups.getAccess(index) == ACCESS_BEST_POSTING) {
                     int best = trees.findFirstWeighted(book, Postings.WEIGHT_OFFERED);
                     postings.prefetchPosting(best, loader);
-                    controls.addOrder((int) (lookups.getAccess(index) >> Integer.SIZE), (int) lookups.getFirstKey(index), best);
+                    controls.addOrder(
+                            (int) (lookups.getAccess(index) >> Integer.SIZE), (int) lookups.getFirstKey(index), best);
                 } else {
                     trees.prefetchLaterRootEntries(book, loader);
                 }

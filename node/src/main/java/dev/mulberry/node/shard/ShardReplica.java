@@ -65,7 +65,6 @@ final class ShardReplica implements Shard, ReplicatedStateMachine, EngineListene
     /** The announced entries that are yet to be applied. Only a hint. */
     private int announcedEntryCount;
 
-
     private long confirmedIndex;
     private long lastEntryRowCount;
     private long nextLeaderPollNanos;
