@@ -50,10 +50,42 @@ Overwriting a dirty block adds nothing. The logs were 62% of those blocks, and a
 | Zstandard for each batch, at level 1; −1; −7 | None. 46; 44; 29% fewer bytes | 44; 33; 24 µs for each of a loop's 1,300 batches per second | 3 to 6% of a loop that is 90% busy |
 | Groups that hold three quarters of the log instead of five eighths | None. A sixth fewer snapshots | Half the margin before the pool grows | Not built |
 | Reusing the most recently freed file | A quarter of the log, but not after a first start | | Not built |
+| `compress_history` as the default | −1.3 GB | 0.28 cores | It stays off: the smaller log costs a seventh as much for each gigabyte |
 | Incremental snapshots | At most −0.5 GB | A new format | Not built |
 | **Zstandard with matches of 7 bytes and a hash table of 4,096 entries** | +0.03 GB | 196 to 214 ms for a node's snapshots instead of 264 to 302, in three alternations | Chosen |
 
-**A smaller log does not end the growth.** History adds 4.9 GB per minute, so a longer run still reaches the host's limit. From then on the host has to write back history, and whatever part of the logs it has cleaned.
+## Result
+
+One run of 105 s had logs of 512 MiB and `compress_history`, and 0.2 cores of steal from second 10 to 60. It was ended before its check, so it has no p99 of its own.
+
+| | 1,024 MiB | 512 MiB, compressed history |
+|---|---|---|
+| Files after 60 s; 105 s, GB | 15.6 | 9.9; 12.7 |
+| The device's mean write in the worst two seconds | 75 ms | 0.44 ms, in second 8 |
+| Snapshot threads; history threads, cores (the first column is another run) | 0.22; 0.48 | 0.37; 0.76 |
+| The writer threads' CPU time in 50 s | 170 ms | Under 10 ms |
+
+Capturing a snapshot takes the shard loop 0.4 to 0.9 ms, measured on three nodes at 20,000 orders/s. At the peak each loop now does so about four times a second instead of twice.
+
+The one-second p99 was 4.1 to 7 ms in most of seconds 19 to 53, and 12 to 32 ms in the first 16. In those the device's flushes took three times as long, with no more bytes, as in some runs with the larger log and not in others. That was not traced.
+Second 96 had 324 ms, also untraced; the device's mean was then 0.31 ms.
+
+**A smaller log does not end the growth.** History adds 4.9 GB per minute, so by arithmetic the default settings reach this host's limit after about 110 s instead of 50. From then on the host has to write back 80 MB/s of history, and whatever part of the logs
+it has cleaned. It took about 430 MB/s while it throttled. No run was long enough to show that state with the smaller log.
+
+## The latency of one write
+
+In the block trace a log write takes 0.11 ms in the device and a flush 0.07, and a flush first waits for the one in progress. One commit in six also writes the inode, in 0.09 ms. The loop measures 0.48 ms, which
+includes its submission and the time until it looks for the completion. Submitting takes the loops about 1 µs per request, half of it the exit to the hypervisor. A commit does not need the leader's own write.
+
+A C program appended history-sized blocks to 48 files, with the variants interleaved. None would save over 0.03 cores, so none was built.
+
+| CPU time per block of 54 KB | µs |
+|---|---|
+| As built | 83 |
+| `sync_file_range` without waiting; after every fourth block | 68; 66 |
+| `O_DIRECT`; preallocation; aligned writes of 64 KiB | 69; 68; 75 |
+| Dropping the written pages from the cache | 91 |
 
 **Wrong guesses.** I expected to need a denser log format, because release 0.6.0 writes fewer bytes and stalls less. Its logs have the same size, so the difference is probably its smaller history. I also
 took a rise of the median fill from 2.8 to 4.3 ms for the first round of snapshots, but the second round, with half as many bytes again, had the run's lowest latencies.
