@@ -82,6 +82,22 @@ The deoptimizations that remained were in small methods that everything inlines.
 warm-up had never reached. A first round with tiny buffers now does. The engine's late branches
 needed [an exercise of their own](engine-speed.md#deoptimization-after-the-open).
 
+### Larger units again
+
+The smaller units were chosen on the engine's replay, where they cost little. In the cluster they cost more. Each site of one run got other options, and the options rotated over the sites in three runs of
+60 s at 150,000 orders/s on a Zen 3 VM. **All six runs are invalid,** with 4.1 to 5.7 cores of steal, so only the ratios within a run mean anything. The table gives the fill p50 over that of the site with the old options.
+
+| Options | Fill p50, ratio | The gateways' busy share, points | Warm-up, s |
+|---|---|---|---|
+| `FreqInlineSize=100`, `InlineSmallCode=1000`, as before | 1 (10.8 to 15.3 ms) | 0 | 36 to 43 |
+| 250 and 2000 (chosen) | 0.90, 0.97, 0.93 | −1.7, −0.3, −0.3 | 41 to 45 |
+| 40 and 500 | 1.48, 1.40, 1.38 | +2.3, +3.0, +4.3 | 37 |
+| Shenandoah, for its compressed pointers | 1.28, 1.18, 1.39 | −2.0, +0.7, −2.0 | 23 to 38 |
+| Generational Shenandoah | 1.26, 1.26, 1.46 | 0, +2.0, 0 | 23 to 25 |
+
+I had expected smaller code to win in a loop that runs through so much of it in each iteration, and compressed pointers to win where cache misses dominate. Both guesses were wrong.
+Shenandoah's warm-up also ended earlier, so its code may have been less complete.
+
 ## Huge pages
 
 A dependent load in a 1 GiB working set took 475 ns on small pages and 233 ns on huge ones. The engine's replay benchmark, four

@@ -42,9 +42,9 @@ public record NodeResources(
             // afterwards.
             "-XX:CICompilerCount=4",
             "-XX:TieredCompileTaskTimeout=60000",
-            // Smaller units halve the compilation time, and a branch that is taken for the first time discards less.
-            "-XX:FreqInlineSize=100",
-            "-XX:InlineSmallCode=1000",
+            // Slightly smaller units than the default shorten the warm-up. Much smaller ones slow the order path.
+            "-XX:FreqInlineSize=250",
+            "-XX:InlineSmallCode=2000",
             "-XX:LoopOptsCount=5",
             // These guesses fail under real load, and would discard the code of the order path.
             "-XX:-UseTypeSpeculation");
