@@ -18,27 +18,25 @@ class InputCoalescerTest {
 
     @Test
     void frequentInputIsReadOncePerInterval() {
-        assertThat(runIterations(200, SHORT_WAIT_NANOS)).isEqualTo(InputCoalescer.MIN_INTERVAL_NANOS);
+        assertThat(runIterations(200, SHORT_WAIT_NANOS)).isEqualTo(InputCoalescer.INTERVAL_NANOS);
     }
 
     @Test
     void onePauseKeepsTheIntervalAndRepeatedPausesEndIt() {
         runIterations(200, SHORT_WAIT_NANOS);
-        assertThat(runIterations(1, LONG_WAIT_NANOS)).isEqualTo(InputCoalescer.MIN_INTERVAL_NANOS);
+        assertThat(runIterations(1, LONG_WAIT_NANOS)).isEqualTo(InputCoalescer.INTERVAL_NANOS);
         assertThat(runIterations(3, LONG_WAIT_NANOS)).isZero();
     }
 
     @Test
-    void theIntervalIsTwiceTheWorkUpToItsLimit() {
-        workNanos = 120_000;
-        assertThat(runIterations(500, SHORT_WAIT_NANOS)).isBetween(239_000L, 240_000L);
+    void aLongIterationIsFollowedByNoSleep() {
         workNanos = 300_000;
-        assertThat(runIterations(500, SHORT_WAIT_NANOS)).isEqualTo(InputCoalescer.MAX_INTERVAL_NANOS);
+        assertThat(runIterations(500, SHORT_WAIT_NANOS)).isEqualTo(workNanos);
     }
 
     @Test
     void aSleepThatCostsMoreThanItsLengthIsSkipped() {
-        workNanos = InputCoalescer.MAX_INTERVAL_NANOS - 10_000;
+        workNanos = InputCoalescer.INTERVAL_NANOS - 10_000;
         assertThat(runIterations(500, SHORT_WAIT_NANOS)).isEqualTo(workNanos);
     }
 
