@@ -46,12 +46,7 @@ public final class LoadGenerator implements AutoCloseable {
     private static final ProgressWait SILENCE_WAIT = new ProgressWait(Duration.ofMillis(20), Duration.ofMillis(500));
 
     /** Requests wait for their loop's next tick, and answers for its next read. Both waits count as latency. */
-    private static final long MIN_POLL_INTERVAL_NANOS = 100_000;
-
-    /** A wake-up costs a virtual machine over 20 µs of CPU time, so all loops together have one in this time. */
-    private static final long WAKE_UP_INTERVAL_NANOS = 30_000;
-
-    private static final long MAX_POLL_INTERVAL_NANOS = 300_000;
+    private static final Duration POLL_INTERVAL = Duration.ofNanos(100_000);
 
     private final ClusterConfiguration cluster;
     private final Schedule schedule;
@@ -183,9 +178,7 @@ public final class LoadGenerator implements AutoCloseable {
     /** Starts sending the timed requests, and returns at once. */
     public ProgressDisplay startLoad(RunClock clock) {
         ProgressDisplay display = progress.startDisplay();
-        Duration pollInterval = Duration.ofNanos(
-                Math.clamp(WAKE_UP_INTERVAL_NANOS * loops.size(), MIN_POLL_INTERVAL_NANOS, MAX_POLL_INTERVAL_NANOS));
-        loops.forEach(loop -> loop.startLoad(clock, pollInterval));
+        loops.forEach(loop -> loop.startLoad(clock, POLL_INTERVAL));
         return display;
     }
 
