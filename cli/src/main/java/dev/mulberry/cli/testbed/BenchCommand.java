@@ -150,8 +150,7 @@ public final class BenchCommand implements Callable<Integer> {
         if (threadCount > 0) {
             return threadCount;
         }
-        return Math.max(
-                1, workloadOptions.getConnectionCount() <= cpuCount ? Math.ceilDiv(cpuCount, 8) : cpuCount * 2 / 7);
+        return Math.max(1, workloadOptions.getConnectionCount() <= cpuCount ? Math.ceilDiv(cpuCount, 8) : cpuCount / 4);
     }
 
     private void rejectCombinations(String option, List<String> incompatibleOptions) {
