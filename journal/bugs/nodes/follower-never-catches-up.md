@@ -14,6 +14,8 @@ fetch, the follower had discarded them, and the sender took the next request for
 
 **Not chosen.** A minimum rate of a multiple of the history's growth, as imports have. With a factor k and a snapshot of S bytes, the rounds settle at S / (k − 1) bytes of growth each, which for a large snapshot still exceeds the retained log.
 
+**Result.** In the tester's script the follower installs one snapshot, and is ready within 4 s of its resumption.
+
 **Cost.** After a few seconds, the hot shard's transfer takes what it needs of its leader's loop. What remains is the hardware: the follower must be able to store history faster than the leader writes it.
 
 **Tests.** `ThrottledTransferScenarioTest.followerOfABusyLeaderCatchesUpUnderLoad`, in which the follower used to fall further behind with each snapshot, and the two tests `ReplicationTest.catchUpIsUrgent…` about the entries that follow a catch-up.

@@ -14,7 +14,7 @@ During a catch-up it asks the leader first: it used to stay with the last source
 |---|---|
 | Release 0.7.0 | 26 to 36 s |
 | Ignore the load for every transfer (the tester's diagnostic build) | 16 s, and every rebuild would take a third of a busy loop |
-| The fix | Not yet run |
+| The fix | 8 s |
 
 **Cost.** The leader's other shards share their loop with the transfer until the stalled ones commit again. One flag in heartbeats is new, inside a site.
 

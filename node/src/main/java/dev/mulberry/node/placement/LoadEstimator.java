@@ -31,6 +31,7 @@ final class LoadEstimator {
     private int previousLeaderId = NodeId.NONE;
     private long previousAppliedBytes;
     private long previousNanos;
+    private boolean requiresSurge;
     private double bytesPerSecond;
     private double longTermBytesPerSecond;
 
@@ -39,12 +40,17 @@ final class LoadEstimator {
         previousLeaderId = NodeId.NONE;
     }
 
+    /** Like {@link #skipInterval}, but counts the next sample if it is a surge. */
+    void skipIntervalUnlessSurge() {
+        requiresSurge = true;
+    }
+
     /** Adds a sample and returns the load. Byte counts are comparable only between samples from one node. */
     double estimateLoad(int leaderId, long appliedBytes, long nowNanos) {
-        if (leaderId == previousLeaderId && appliedBytes >= previousAppliedBytes) {
-            double seconds = (double) (nowNanos - previousNanos) / TimeUnit.SECONDS.toNanos(1);
-            double sampleBytes = (double) (appliedBytes - previousAppliedBytes);
-            boolean isSurge = sampleBytes > SURGE_FACTOR * (IDLE_BYTES_PER_SECOND + bytesPerSecond) * seconds;
+        double seconds = (double) (nowNanos - previousNanos) / TimeUnit.SECONDS.toNanos(1);
+        double sampleBytes = (double) (appliedBytes - previousAppliedBytes);
+        boolean isSurge = sampleBytes > SURGE_FACTOR * (IDLE_BYTES_PER_SECOND + bytesPerSecond) * seconds;
+        if (leaderId == previousLeaderId && sampleBytes >= 0 && (isSurge || !requiresSurge)) {
             double smoothingSeconds = isSurge
                     ? SURGE_SMOOTHING_SECONDS
                     : sampleBytes > bytesPerSecond * seconds ? SMOOTHING_SECONDS : DECAY_SECONDS;
@@ -52,6 +58,7 @@ final class LoadEstimator {
             longTermBytesPerSecond +=
                     (bytesPerSecond - longTermBytesPerSecond) * seconds / (LONG_TERM_SMOOTHING_SECONDS + seconds);
         }
+        requiresSurge = false;
         previousLeaderId = leaderId;
         previousAppliedBytes = appliedBytes;
         previousNanos = nowNanos;

@@ -52,10 +52,14 @@ final class SiteMonitor {
                                 first.getValue().term() > second.getValue().term() ? first : second);
             }
         });
+        boolean isSaturated = reports.values().stream().anyMatch(NodeReport::saturated);
         if (reports.values().stream().anyMatch(NodeReport::catchingUp)) {
             // A backlog says nothing about later load, and moving leaders would take the time that it needs.
-            estimatorsByGroup.values().forEach(LoadEstimator::skipInterval);
-        } else if (reports.values().stream().anyMatch(NodeReport::saturated)) {
+            // But a hot shard that no estimate shows yet, as after a restart, may never catch up on a shared loop.
+            estimatorsByGroup
+                    .values()
+                    .forEach(isSaturated ? LoadEstimator::skipIntervalUnlessSurge : LoadEstimator::skipInterval);
+        } else if (isSaturated) {
             // Waiting would now delay orders more than copying replicas does.
             estimatorsByGroup.values().forEach(LoadEstimator::raiseLongTermLoadToCurrent);
         }

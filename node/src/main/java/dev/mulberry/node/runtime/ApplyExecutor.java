@@ -1,8 +1,8 @@
 package dev.mulberry.node.runtime;
 
 /**
- * The threads on which a shard loop's followers apply their entries. They may get no CPU time, so a job consists of short
- * steps, and the loop can take it back between any two of them.
+ * The threads on which a shard loop's followers apply their entries. They may get no CPU time, so a job consists of
+ * short steps, and the loop can take it back between any two of them.
  */
 @FunctionalInterface
 public interface ApplyExecutor {

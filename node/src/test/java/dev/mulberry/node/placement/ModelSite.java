@@ -52,6 +52,7 @@ final class ModelSite {
     final Set<Integer> stoppedNodeIds = new HashSet<>();
     final Set<Integer> fullDiskNodeIds = new HashSet<>();
     final Set<Integer> warmingNodeIds = new HashSet<>();
+    final Set<Integer> catchingUpNodeIds = new HashSet<>();
     final Set<Integer> saturatedNodeIds = new HashSet<>();
     final Set<Integer> expiredCertificateNodeIds = new HashSet<>();
     final Set<Integer> incompleteNodeIds = new HashSet<>();
@@ -151,7 +152,7 @@ final class ModelSite {
                             fullDiskNodeIds.contains(nodeId),
                             false,
                             true,
-                            false,
+                            catchingUpNodeIds.contains(nodeId),
                             saturatedNodeIds.contains(nodeId),
                             expiredCertificateNodeIds.contains(nodeId),
                             2,

@@ -26,6 +26,32 @@ class PlacementTest {
     }
 
     @Test
+    void hotShardGetsItsOwnLoopWhileItsBacklogSaturatesItsNode() {
+        ModelSite site = new ModelSite(3, 3);
+        site.applyPeakLoad(0.3);
+        site.catchingUpNodeIds.add(1);
+        assertThat(site.runForSeconds(30)).isEmpty();
+
+        site.saturatedNodeIds.add(1);
+        site.runForSeconds(10);
+
+        assertThat(site.groups.subList(1, 64)).noneMatch(group -> group.leaderId == 1 && group.id % 2 == 0);
+    }
+
+    @Test
+    void backlogAtTwiceTheKnownLoadMovesNothingOnASaturatedNode() {
+        ModelSite site = new ModelSite(3, 3);
+        site.applyPeakLoad(0.3);
+        site.runForSeconds(SETTLE_SECONDS);
+
+        site.catchingUpNodeIds.add(1);
+        site.saturatedNodeIds.add(1);
+        site.groups.subList(0, 8).forEach(group -> group.bytesPerSecond *= 2);
+
+        assertThat(site.runForSeconds(60)).isEmpty();
+    }
+
+    @Test
     void nodeThatRefusesLeadershipsDoesNotBlockTheMovesToAnother() {
         ModelSite site = new ModelSite(3, 3);
         site.groups.forEach(group -> group.leaderId = 1);
