@@ -35,10 +35,11 @@ A stored event takes 32.7 bytes, and fills are 69% of them. A node's 64 snapshot
 | The same while an earlier run's 15 GB or more still existed, twice | 340 to 590 MB/s, with requests of 4 to 9 ms |
 | A C program overwrites 8 GB in rotation for 70 s, 13 GB in all, and then 1.8 GB | No stall, and the same latency for both sizes once other work had ended |
 | An [earlier probe](../measurements/release-0-7-0.md#the-size-of-the-log) | No stall with 2.4 or 9.7 GB of logs, and stalls with 19 GB |
-| Deleting a run's files during another run | Writes of 2 ms while the discards last |
+| Deleting files during another run | Writes of 2 to 100 ms while the discards last |
+| The disk's counters in ten full runs of 55 to 140 s with logs of 1,024 MiB, on a machine that also held other files | Four had one stall of 1 to 5 s, from second 3, 7, 55 and 75, and one more had discards. None had a second stall. Two runs of over 2 minutes had none |
 
-So the stall follows the number of distinct blocks that were written and not deleted, and not the bytes. That fits a host that caches the guest's writes, and throttles them once about 14 GB are dirty.
-Overwriting a dirty block adds nothing. The logs were 62% of those blocks, and all of them are written at the first start.
+So the stall does not follow the bytes, and probably follows the distinct blocks that were written and not deleted. That fits a host that caches the guest's writes and throttles them when its cache is full, where overwriting
+a dirty block adds nothing. **The limit is not a constant:** it was about 15 GB in the traced run, and other runs passed that size without a stall. The logs were 62% of the distinct blocks, and all of them are written at the first start.
 
 ## Options
 
@@ -70,7 +71,7 @@ Capturing a snapshot takes the shard loop 0.4 to 0.9 ms, measured on three nodes
 The one-second p99 was 4.1 to 7 ms in most of seconds 19 to 53, and 12 to 32 ms in the first 16. In those the device's flushes took three times as long, with no more bytes, as in some runs with the larger log and not in others. That was not traced.
 Second 96 had 324 ms, also untraced; the device's mean was then 0.31 ms.
 
-**A smaller log does not end the growth.** History adds 4.9 GB per minute, so by arithmetic the default settings reach this host's limit after about 110 s instead of 50. From then on the host has to write back 80 MB/s of history, and whatever part of the logs
+**A smaller log does not end the growth.** History adds 4.9 GB per minute, so by arithmetic the default settings reach 15 GB after about 110 s instead of 50. From then on the host has to write back 80 MB/s of history, and whatever part of the logs
 it has cleaned. It took about 430 MB/s while it throttled. No run was long enough to show that state with the smaller log.
 
 ## The latency of one write
