@@ -7,6 +7,11 @@ import java.util.List;
  * interval apart, instead of after random timeouts: the first needs no delay, and votes rarely split.
  */
 final class ElectionTimer {
+    /** A backlog counts in units of 128 KiB with the default settings. */
+    private static final int BACKLOG_UNITS_PER_WINDOW = 8;
+
+    private static final int MAX_BACKLOG_RANK_COUNT = 4;
+
     private final ReplicaState state;
     private final RaftSettings settings;
     private long silenceDeadlineNanos;
@@ -73,6 +78,18 @@ final class ElectionTimer {
         scheduleElectionNow();
         electionDeadlineNanos +=
                 rank * settings.electionStaggerNanos() + (fitToLead ? 0 : settings.heartbeatIntervalNanos());
+        electionDeadlineNanos += countBacklogRanks() * settings.electionStaggerNanos();
+    }
+
+    /**
+     * A new leader serves only once it has applied its log, which takes a saturated node about 0.4 ms per KiB. So a
+     * follower with a large backlog lets the others stand first, but stays ahead of those that are unfit.
+     */
+    private long countBacklogRanks() {
+        long unitCount = state.log.countUnappliedBytes(state.log.getCommitIndex())
+                * BACKLOG_UNITS_PER_WINDOW
+                / settings.maxInFlightBytes();
+        return unitCount == 0 ? 0 : Math.min(1 + unitCount, MAX_BACKLOG_RANK_COUNT);
     }
 
     void scheduleElectionNow() {

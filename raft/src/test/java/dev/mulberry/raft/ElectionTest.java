@@ -36,6 +36,22 @@ class ElectionTest {
         assertThat(measureWorstFailoverMillis(voterCount, false)).isLessThanOrEqualTo(305);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void followerWithALargeApplyBacklogDoesNotSucceedAKilledLeader(int laggingNodeId) {
+        TestNode laggingNode = cluster.getNode(laggingNodeId);
+        laggingNode.applyPaused = true;
+        while (laggingNode.group.getUnappliedBytes() < cluster.settings.maxInFlightBytes() / 2) {
+            cluster.commitCommand();
+        }
+        cluster.runForMillis(100);
+
+        cluster.getNode(1).kill();
+        cluster.runForMillis(100);
+
+        assertThat(laggingNode.group.getLeaderId()).isNotIn(laggingNodeId, 1, RaftGroup.NO_NODE);
+    }
+
     @Test
     void voterStandsAtOnceIfItsCandidateIsKilledBeforeTheVoteIsDurable() {
         RaftGroup drainedLeader = cluster.getNode(1).group;
