@@ -11,12 +11,15 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,19 +29,37 @@ import org.jspecify.annotations.Nullable;
  * After a delay without any, the third site gets a session too. The original stays pending, and its reports arrive on
  * the first session.
  *
+ * <p>Each site has a window of unanswered copies, because in an overload every cancel is overdue.
+ *
  * <p>A session to a site that is only slow stays open. A replacement costs that site a handshake, a subscription and
  * every copy again, which sustains an overload. See journal/bugs/cancels/overload-sustains-itself.md.
  */
 final class CancelRelay {
+    /** The unanswered copies that a session may have before its site has accepted any. */
+    static final int MIN_WINDOW_SIZE = 32;
+
+    /** The window while the session's own site works through overdue cancels. A copy of each would double the load. */
+    static final int BACKLOG_WINDOW_SIZE = 2;
+
+    /** A faster acceptance enlarges the window by one copy, and a slower one reduces it. */
+    private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private record Timer(Request cancel, long deadlineNanos) {}
 
     private final long delayNanos;
     private final PendingRequests requests;
     private final BiFunction<List<InetSocketAddress>, SessionListener, SessionCore> sessionFactory;
     private final SessionListener listener;
+    private final LongSupplier nanoClock;
     private final Queue<Timer> timers = new ArrayDeque<>(0);
     private final Map<Long, Request> overdueCancelsById = new LinkedHashMap<>();
-    private final List<Request> unsentCancels = new ArrayList<>();
+
+    /** The overdue cancels from the oldest that the session's own site has yet to answer, relayed or not. */
+    private final Queue<Request> backlog = new ArrayDeque<>(0);
+
+    /** Until then, the session's own site counts as working through {@link #backlog}. */
+    private long progressEndNanos = Long.MIN_VALUE;
+
     private List<List<InetSocketAddress>> otherSites = List.of();
     private final List<RelaySession> sessions = new ArrayList<>(0);
     private int nextSiteIndex;
@@ -51,7 +72,9 @@ final class CancelRelay {
             Duration delay,
             PendingRequests requests,
             BiFunction<List<InetSocketAddress>, SessionListener, SessionCore> sessionFactory,
-            SessionListener listener) {
+            SessionListener listener,
+            LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
         this.delayNanos = delay.toNanos();
         this.requests = requests;
         this.sessionFactory = sessionFactory;
@@ -77,6 +100,11 @@ final class CancelRelay {
                 addOverdueCancel(cancel);
             }
         }
+        while (!backlog.isEmpty() && !requests.isUnanswered(backlog.element())) {
+            Request cancel = backlog.remove();
+            overdueCancelsById.remove(cancel.requestId(), cancel);
+            progressEndNanos = nowNanos + delayNanos;
+        }
         long deadlineNanos = timers.isEmpty() ? Long.MAX_VALUE : timers.element().deadlineNanos;
         return sessions.isEmpty() && overdueCancelsById.isEmpty()
                 ? deadlineNanos
@@ -85,11 +113,12 @@ final class CancelRelay {
 
     /** Returns whether {@link #poll} has nothing to do until a cancel is added. */
     boolean isIdle() {
-        return timers.isEmpty() && sessions.isEmpty() && overdueCancelsById.isEmpty();
+        return timers.isEmpty() && sessions.isEmpty() && backlog.isEmpty();
     }
 
     void close() {
         timers.clear();
+        backlog.clear();
         overdueCancelsById.clear();
         closeSessions(session -> true);
     }
@@ -102,8 +131,9 @@ final class CancelRelay {
                     .removeIf(earlier ->
                             earlier instanceof MassCancel && Objects.equals(earlier.instrument(), cancel.instrument()));
         }
+        backlog.add(cancel);
         overdueCancelsById.put(cancel.requestId(), cancel);
-        unsentCancels.add(cancel);
+        sessions.forEach(session -> session.addCancel(cancel));
     }
 
     private long pollSessions(long nowNanos) {
@@ -122,20 +152,18 @@ final class CancelRelay {
         }
         if (overdueCancelsById.isEmpty() || otherSites.isEmpty()) {
             overdueCancelsById.clear();
-            unsentCancels.clear();
             closeSessions(session -> true);
             return Long.MAX_VALUE;
         }
-        unsentCancels.removeIf(cancel -> !overdueCancelsById.containsKey(cancel.requestId()));
-        sessions.forEach(session -> session.sendCancels(unsentCancels));
-        unsentCancels.clear();
         if (isNextSiteDue || sessions.isEmpty()) {
             siteDeadlineNanos = nowNanos + delayNanos;
             openNextSession();
         }
-        long deadlineNanos = siteDeadlineNanos;
+        long deadlineNanos =
+                nowNanos < progressEndNanos ? Math.min(siteDeadlineNanos, progressEndNanos) : siteDeadlineNanos;
         // A listener may close this relay during a poll.
         for (RelaySession session : List.copyOf(sessions)) {
+            session.sendCancels(nowNanos);
             deadlineNanos = Math.min(deadlineNanos, session.core.poll());
         }
         return deadlineNanos;
@@ -150,7 +178,7 @@ final class CancelRelay {
             if (sessions.stream().noneMatch(session -> session.siteIndex == siteIndex)) {
                 RelaySession session = new RelaySession(siteIndex);
                 sessions.add(session);
-                session.sendCancels(List.copyOf(overdueCancelsById.values()));
+                overdueCancelsById.values().forEach(session::addCancel);
                 return;
             }
         }
@@ -166,6 +194,13 @@ final class CancelRelay {
         private final int siteIndex;
         private final SessionCore core;
         private final List<Request> sentMassCancels = new ArrayList<>(0);
+        private final Queue<Request> unsentCancels = new ArrayDeque<>(0);
+        private final Queue<Request> unsentMassCancels = new ArrayDeque<>(0);
+
+        /** When each unanswered copy was sent. Mass cancels do not count against the window. */
+        private final Map<Long, Long> sentNanosById = new HashMap<>();
+
+        private int windowSize = MIN_WINDOW_SIZE;
         private int site;
         private boolean hasRejection;
 
@@ -174,10 +209,48 @@ final class CancelRelay {
             core = sessionFactory.apply(otherSites.get(siteIndex), this);
         }
 
-        void sendCancels(List<Request> cancels) {
+        void addCancel(Request cancel) {
+            (cancel instanceof MassCancel ? unsentMassCancels : unsentCancels).add(cancel);
+        }
+
+        /** Sends the copies that are still needed, as far as the window allows. */
+        void sendCancels(long nowNanos) {
+            List<Request> cancels = new ArrayList<>();
+            boolean isBacklogMoving = nowNanos < progressEndNanos;
+            windowSize = isBacklogMoving ? MIN_WINDOW_SIZE : windowSize;
+            int maxCopyCount = isBacklogMoving ? BACKLOG_WINDOW_SIZE : windowSize;
+            while (!unsentCancels.isEmpty() && sentNanosById.size() < maxCopyCount) {
+                Request cancel = unsentCancels.remove();
+                if (retainIfUnanswered(cancel)) {
+                    sentNanosById.put(cancel.requestId(), nowNanos);
+                    cancels.add(cancel);
+                }
+            }
+            while (!unsentMassCancels.isEmpty()) {
+                Request massCancel = unsentMassCancels.remove();
+                if (retainIfUnanswered(massCancel)) {
+                    sentMassCancels.add(massCancel);
+                    cancels.add(massCancel);
+                }
+            }
             if (!cancels.isEmpty()) {
-                cancels.stream().filter(MassCancel.class::isInstance).forEach(sentMassCancels::add);
                 core.relayCancels(requests, cancels);
+            }
+        }
+
+        /** Returns whether {@code cancel} still needs a relay, and otherwise removes it from the overdue cancels. */
+        private boolean retainIfUnanswered(Request cancel) {
+            if (!requests.isUnanswered(cancel)) {
+                overdueCancelsById.remove(cancel.requestId(), cancel);
+            }
+            return cancel.equals(overdueCancelsById.get(cancel.requestId()));
+        }
+
+        private void recordAnswer(long requestId) {
+            Long sentNanos = sentNanosById.remove(requestId);
+            if (sentNanos != null) {
+                boolean isFast = nanoClock.getAsLong() - sentNanos < TARGET_DELAY_NANOS;
+                windowSize = Math.max(MIN_WINDOW_SIZE, windowSize + (isFast ? 1 : -1));
             }
         }
 
@@ -194,6 +267,7 @@ final class CancelRelay {
         @Override
         public void onRejected(Request request, Reason reason, String detail) {
             hasRejection = true;
+            sentNanosById.remove(request.requestId());
         }
 
         @Override
@@ -203,6 +277,7 @@ final class CancelRelay {
 
         @Override
         public void onReport(Report report) {
+            recordAnswer(report.requestId());
             boolean accepted = report.type() == ReportType.CANCEL_PENDING || report.type() == ReportType.CANCELLED;
             if (accepted
                     && overdueCancelsById.get(report.requestId()) instanceof Cancel cancel

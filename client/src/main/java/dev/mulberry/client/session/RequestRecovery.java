@@ -62,7 +62,11 @@ final class RequestRecovery {
         }
         pending.mayHaveRun |= reason == Reason.OUTCOME_UNKNOWN || reason == Reason.HISTORY_EXPIRED;
         if (shouldRetry(pending, reason, nowNanos)) {
-            sender.scheduleRetry(pending);
+            if (reason == Reason.OVERLOADED && !pending.request.isCancel()) {
+                sender.scheduleOverloadRetry(pending);
+            } else {
+                sender.scheduleRetry(pending);
+            }
         } else if (isIdReused && pending.isRepeatOfAcceptedCancel()) {
             table.removeRequest(requestId);
         } else {

@@ -20,6 +20,7 @@ final class RequestSender {
     private final List<PendingRequest> heldRequests = new ArrayList<>();
 
     private final List<PendingRequest> retriedRequests = new ArrayList<>();
+    private final OverloadRetries overloadRetries = new OverloadRetries();
     private final Cursors cursors;
     private final RequestEncoder encoder;
     private final MassCancelSender massCancels;
@@ -59,6 +60,7 @@ final class RequestSender {
         subscribed = subscribedToReports;
         heldRequests.clear();
         retriedRequests.clear();
+        overloadRetries.clear();
         if (requests.stream().anyMatch(pending -> !pending.request.isCancel())) {
             // Such a request must not run if a copy of a later mass cancel has overtaken it.
             massCancels.writeEarlyNames(
@@ -93,6 +95,12 @@ final class RequestSender {
         retriedRequests.add(pending);
     }
 
+    /** Like {@link #scheduleRetry}, but at the rate at which the site accepts such requests. */
+    void scheduleOverloadRetry(PendingRequest pending) {
+        onRequestDelayed.run();
+        overloadRetries.addRequest(pending);
+    }
+
     void sendHeldRequests(@Nullable FrameWriter writer) {
         if (!heldRequests.isEmpty()) {
             sendAndClear(heldRequests, writer);
@@ -101,20 +109,23 @@ final class RequestSender {
 
     /** Returns whether {@link #poll} has nothing to do until a request is delayed. */
     boolean isIdle() {
-        return nextRetryNanos == Long.MAX_VALUE && retriedRequests.isEmpty() && heldRequests.isEmpty();
+        return nextRetryNanos == Long.MAX_VALUE && !hasDelayedRequests();
     }
 
     /** Sends the retries that are due, and returns the next deadline. */
     long poll(@Nullable FrameWriter writer, long nowNanos) {
         if (nowNanos >= nextRetryNanos) {
             sendAndClear(retriedRequests, writer);
+            overloadRetries.takeNextRound().forEach(pending -> sendRequest(pending, writer));
             sendHeldCancels(writer);
             nextRetryNanos = Long.MAX_VALUE;
         }
-        nextRetryNanos = retriedRequests.isEmpty() && heldRequests.isEmpty()
-                ? Long.MAX_VALUE
-                : Math.min(nextRetryNanos, nowNanos + RETRY_DELAY_NANOS);
+        nextRetryNanos = hasDelayedRequests() ? Math.min(nextRetryNanos, nowNanos + RETRY_DELAY_NANOS) : Long.MAX_VALUE;
         return nextRetryNanos;
+    }
+
+    private boolean hasDelayedRequests() {
+        return !retriedRequests.isEmpty() || !heldRequests.isEmpty() || !overloadRetries.isEmpty();
     }
 
     private void sendAndClear(List<PendingRequest> requests, @Nullable FrameWriter writer) {

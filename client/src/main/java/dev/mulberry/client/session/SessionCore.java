@@ -124,12 +124,15 @@ public final class SessionCore {
                 requests,
                 (addresses, relayListener) -> new SessionCore(
                         connector.withAddresses(addresses),
-                        options.withDefaults().withCancelRelayDelay(Duration.ZERO),
+                        options.withDefaults()
+                                .withCancelRelayDelay(Duration.ZERO)
+                                .withStandbyConnection(false),
                         relayListener,
                         codecs,
                         nanoClock,
                         random),
-                listener);
+                listener,
+                nanoClock);
         this.offRouteCancels = new OffRouteCancels(
                 connector,
                 (siteConnector, cancelListener) -> new SessionCore(

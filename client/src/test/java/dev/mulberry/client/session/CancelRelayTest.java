@@ -10,9 +10,11 @@ import dev.mulberry.protocol.ReportType;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CancelRelayTest extends SessionFixture {
@@ -139,6 +141,63 @@ class CancelRelayTest extends SessionFixture {
     }
 
     @Test
+    void slowSitesGetOneConnectionAndOneWindowOfCopiesButEveryMassCancel() {
+        startSession(OPTIONS);
+        sendCancels(1000);
+        sendRequest(new MassCancel(5000, null));
+
+        advanceMillis(3 * DELAY_MILLIS);
+
+        for (FakeSite slowSite : List.of(siteB, siteC)) {
+            assertThat(slowSite.connections).hasSize(1);
+            assertThat(listRequestIds(slowSite))
+                    .hasSize(CancelRelay.MIN_WINDOW_SIZE + 1)
+                    .contains(5000L);
+        }
+    }
+
+    @Test
+    void fewCopiesAreSentWhileTheOwnSiteWorksThroughItsBacklogAndMoreOnceItStops() {
+        startSession(OPTIONS);
+        Arrays.fill(siteB.nodeStates, FakeSite.NodeState.PAUSED);
+        sendCancels(1);
+        advanceMillis(1000);
+        LongStream.range(10, 1000).forEach(index -> core.sendRequest(new Cancel(2 * index, BOND, 2 * index - 1)));
+        advanceMillis(DELAY_MILLIS - 100);
+        answerCancel(site, 2, 1);
+        Arrays.fill(siteB.nodeStates, FakeSite.NodeState.RUNNING);
+
+        advanceMillis(2000);
+        assertThat(listRequestIds(siteB)).hasSize(CancelRelay.BACKLOG_WINDOW_SIZE);
+
+        advanceMillis(1100);
+        assertThat(listRequestIds(siteB)).hasSize(CancelRelay.MIN_WINDOW_SIZE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"70, 1000", "1000, 192"})
+    void onlyFastAcceptancesEnlargeTheWindow(int roundTripMillis, int expectedCopyCount) {
+        startSession(OPTIONS);
+        sendCancels(1000);
+        advanceMillis(DELAY_MILLIS);
+
+        int answeredCount = 0;
+        for (int round = 0; round < 5; round++) {
+            advanceMillis(roundTripMillis);
+            for (List<Long> copyIds = listRequestIds(siteB); answeredCount < copyIds.size(); answeredCount++) {
+                siteB.getActive()
+                        .sendReport(
+                                copyIds.get(answeredCount),
+                                answeredCount + 1,
+                                report -> report.reportType(ReportType.CANCELLED));
+            }
+            advanceMillis(3);
+        }
+
+        assertThat(listRequestIds(siteB)).hasSize(expectedCopyCount).doesNotHaveDuplicates();
+    }
+
+    @Test
     void siteThatReturnsAfterTheConnectTimeoutGetsTheCopy() {
         startSession(OPTIONS);
         Arrays.fill(siteB.nodeStates, FakeSite.NodeState.DOWN);
@@ -199,6 +258,11 @@ class CancelRelayTest extends SessionFixture {
         advanceMillis(DELAY_MILLIS);
 
         assertThat(siteB.connections).isEmpty();
+    }
+
+    private void sendCancels(int cancelCount) {
+        LongStream.rangeClosed(1, cancelCount)
+                .forEach(index -> core.sendRequest(new Cancel(2 * index, BOND, 2 * index - 1)));
     }
 
     private static List<Long> listRequestIds(FakeSite receivingSite) {
