@@ -30,6 +30,14 @@ final class InputBatch {
             while (startIndex < streams.size()) {
                 startIndex = processUntilBufferFull(startIndex);
             }
+            for (int index = 0; index < streams.size(); index++) {
+                NativeTlsStream stream = streams.get(index);
+                for (int readCount = 1; stream.needsFurtherRead(readCount); readCount++) {
+                    stream.readRecords(0);
+                    stream.decryptRecords();
+                    stream.deliverInput();
+                }
+            }
         } finally {
             streams.clear();
         }

@@ -61,6 +61,7 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle, S
     private @Nullable SendQueue sendQueue;
     private int unreapedSendCount;
     private long queuedBytes;
+    private int maxReadCount = 1;
     private boolean unreadInput;
     private boolean inputPaused;
     private boolean open = true;
@@ -128,6 +129,11 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle, S
     }
 
     @Override
+    public void setMaxReadsPerIteration(int readCount) {
+        maxReadCount = readCount;
+    }
+
+    @Override
     public void setInputPaused(boolean paused) {
         inputPaused = paused;
         if (open) {
@@ -186,14 +192,16 @@ final class NativeTlsStream extends KeyLimitedStream implements EpollIoHandle, S
         this.inputBatch = inputBatch;
     }
 
+    /** Returns whether this iteration reads the stream again after {@code readCount} reads. */
+    boolean needsFurtherRead(int readCount) {
+        return unreadInput && readCount < maxReadCount && open && !inputPaused;
+    }
+
     void announceInput() {
         receiver.onInputExpected();
     }
 
-    /**
-     * Reads once, which bounds the input of one connection per iteration, to {@code offset}. Returns the next free
-     * offset.
-     */
+    /** Reads once, which bounds the input of one connection, to {@code offset}. Returns the next free offset. */
     int readRecords(int offset) {
         batchOffset = offset;
         batchLength = 0;

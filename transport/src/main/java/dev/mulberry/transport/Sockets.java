@@ -1,6 +1,7 @@
 package dev.mulberry.transport;
 
 import io.netty.channel.Channel;
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
@@ -17,10 +18,17 @@ public final class Sockets {
 
     /** Returns the factory that the event loop of a {@link TlsStream} must use. */
     public static IoHandlerFactory createIoHandlerFactory() {
+        return createIoHandlerFactory(/* maxEventCount= */ 0);
+    }
+
+    /**
+     * Returns a factory whose loops serve the {@code maxEventCount} oldest ready sockets at a time on Linux; 0 for all.
+     */
+    public static IoHandlerFactory createIoHandlerFactory(int maxEventCount) {
         if (!Epoll.isAvailable()) {
             return NioIoHandler.newFactory();
         }
-        IoHandlerFactory epoll = EpollIoHandler.newFactory();
+        IoHandlerFactory epoll = EpollIoHandler.newFactory(maxEventCount, DefaultSelectStrategyFactory.INSTANCE);
         return executor -> new BatchingIoHandler(epoll.newHandler(executor));
     }
 

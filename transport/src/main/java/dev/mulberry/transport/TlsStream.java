@@ -31,6 +31,9 @@ public interface TlsStream {
     /** Returns the bytes that wait for room in the socket's buffer. */
     long getQueuedBytes();
 
+    /** Lets one iteration of the event loop read up to {@code readCount} times, instead of once. */
+    default void setMaxReadsPerIteration(int readCount) {}
+
     /** Returns whether the last read is known to have left input in the socket. */
     default boolean hasUnreadInput() {
         return false;

@@ -57,6 +57,18 @@ class InputBatchTest {
     }
 
     @Test
+    void streamWithSeveralReadsPerIterationGetsItsExactInput() throws Exception {
+        connectPairs(1);
+        TlsSocketPair pair = pairs.get(0);
+        pair.streamLoop.submit(() -> pair.stream.setMaxReadsPerIteration(4)).get();
+        byte[] input = createBytes(16 * RecordBuffers.MAX_PIECE_BYTES);
+
+        pair.peer.getOutputStream().write(input);
+
+        assertThat(pair.takeBytes(input.length)).isEqualTo(input);
+    }
+
+    @Test
     void aStreamThatFailsOrThatAnEarlierReceiverClosesGetsNoInputAndAffectsNoOther() throws Exception {
         connectPairs(4);
         blockLoop();

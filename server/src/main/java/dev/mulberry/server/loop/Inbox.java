@@ -22,7 +22,7 @@ final class Inbox {
             BitUtil.findNextPositivePowerOfTwo(8 * (HEADER_BYTES + Transport.MAX_MESSAGE_BYTES));
 
     private static final int MESSAGES_PER_TIME_CHECK = 8;
-    private static final long MAX_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long MIN_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** The consumer's side. */
     @FunctionalInterface
@@ -34,6 +34,9 @@ final class Inbox {
             new UnsafeBuffer(ByteBuffer.allocateDirect(CAPACITY_BYTES + RingBufferDescriptor.TRAILER_LENGTH));
     private final ManyToOneRingBuffer ring = new ManyToOneRingBuffer(memory);
     private final MessageHandler handler;
+
+    /** When the previous batch ran out of time, or {@link Long#MAX_VALUE} if it emptied the ring. */
+    private long interruptionNanos = Long.MAX_VALUE;
 
     Inbox(Receiver receiver) {
         handler = (_, buffer, index, length) -> receiver.onMessage(
@@ -56,13 +59,21 @@ final class Inbox {
         return true;
     }
 
-    /** Delivers messages until none is left, or for a bounded time. */
+    /**
+     * Delivers messages until none is left, or for a bounded time. After a batch that left messages, that is as long as
+     * the loop has since spent on other work. With a fixed time, the sockets of a saturated loop would starve the ring.
+     */
     void deliverBatch(TimeSource timeSource) {
-        long deadlineNanos = timeSource.getMonotonicNanos() + MAX_BATCH_NANOS;
-        int messageCount;
-        do {
-            messageCount = ring.read(handler, MESSAGES_PER_TIME_CHECK);
-        } while (messageCount == MESSAGES_PER_TIME_CHECK && timeSource.getMonotonicNanos() < deadlineNanos);
+        long nowNanos = timeSource.getMonotonicNanos();
+        long deadlineNanos = nowNanos + Math.max(MIN_BATCH_NANOS, nowNanos - Math.min(nowNanos, interruptionNanos));
+        interruptionNanos = Long.MAX_VALUE;
+        while (ring.read(handler, MESSAGES_PER_TIME_CHECK) == MESSAGES_PER_TIME_CHECK) {
+            nowNanos = timeSource.getMonotonicNanos();
+            if (nowNanos >= deadlineNanos) {
+                interruptionNanos = nowNanos;
+                return;
+            }
+        }
     }
 
     boolean isEmpty() {

@@ -5,6 +5,7 @@ import dev.mulberry.node.recovery.PeerAdmission;
 import dev.mulberry.node.recovery.ProcessFence;
 import dev.mulberry.node.recovery.SiteIdentity;
 import dev.mulberry.node.runtime.Address;
+import dev.mulberry.node.runtime.LoopRole;
 import dev.mulberry.server.loop.LoopCounts;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -24,6 +25,9 @@ final class PeerConnection extends LoopConnection implements PeerFrames.Handler 
 
     /** A larger batch would save no system call, so it is written before the iteration ends. */
     private static final int MAX_BATCH_BYTES = 56 << 10;
+
+    /** A gateway's peer carries the answers to a thousand clients. With one read each, they would fall behind. */
+    private static final int MAX_FEED_READ_COUNT = 64;
 
     // Counted in checks instead of time, so that a node that was itself paused does not blame its peers.
     private static final int KEEPALIVE_CHECK_COUNT = 4;
@@ -150,6 +154,9 @@ final class PeerConnection extends LoopConnection implements PeerFrames.Handler 
         if (!isProcessAdmitted()) {
             close();
             return;
+        }
+        if (Address.getRole(thread.getAddress()) == LoopRole.GATEWAY) {
+            getStream().setMaxReadsPerIteration(MAX_FEED_READ_COUNT);
         }
         transport.setLoopCounts(Address.getNodeId(remoteAddress), remoteLoopCounts);
         transport.getLink(remoteAddress).addConnection(this);
