@@ -22,6 +22,7 @@ about 2,000 sessions a second once the nodes had compiled their code, which is w
 
 - **`HandshakeQueue`** holds accepted connections without reading them, and starts eight per iteration. Peers and handshakes in progress therefore do not wait behind new
   ones. It drops a connection whose client has left, or that has waited 4 s, before any cryptography. It bounds no concurrency, so silent connections cannot fill it.
+  At an [overloaded](../bugs/cancels/overload-sustains-itself.md#the-remaining-causes) node it starts one every 20 ms.
 - **`HandshakeLimiter`** bounds a client loop's attempts for each node, so that a node that does not answer delays no attempt to another.
 - **`SiteLinks`** opens no second link for 2 s once every node has failed, unless a cancel is waiting.
 

@@ -1,6 +1,6 @@
 # Cancels take seconds when a gateway cannot read its sockets
 
-**Open.** Found by an independent tester (a model).
+Found by an independent tester (a model).
 
 **Symptom.** One site of three nodes shared four CPUs with the load generator, at 250,000 orders/s over 4,000 connections. Cancels took 10 s or more.
 
@@ -15,4 +15,16 @@ cannot overtake the requests of its connection. At 250,000 orders/s on two CPUs,
 took 9.0, 9.9 and 14.5 s, against 9.7 to 12.9 s in four runs without it. In the second it took 9.1 and 14.8 s, against 9.0 and 9.1 s. The later runs with it also
 had unrelated changes. A loop that cannot even refuse requests as fast as they arrive probably needs a connection for cancels that it reads first.
 
-**Tests.** `FairnessTest.eachAccountWithWaitingInputGetsItsRowsInEveryPoll` and `aCancelOvertakesTheUnreadOrdersOfItsConnection`, which are expected to fail.
+**Fix.** The cause was not the order of a connection's requests, but that nothing shortened the queue. Refusals began only behind a full read of 128 KiB, spared posts, and ended for good after 1 s.
+Waiting input got 1,000 requests of an iteration however long that was, and [the iterations took seconds](overload-sustains-itself.md#the-remaining-causes).
+
+- Input that has waited 300 ms is refused, except for its cancels, until the gateway has caught up. After 1 s one request in 16 passes, so that a loop which can only refuse still fills something.
+- Waiting input gets a third of a saturated loop's time.
+
+**Options not built.** A cancel that overtakes its connection's orders would change the outcome of a post, its amend and its cancel. A second connection for cancels doubles the handshakes. A threshold
+of 50 ms would refuse a list of 600 orders after one pause of the host.
+
+**Cost.** A burst that the gateway needs over 300 ms to read now loses posts too.
+
+**Tests.** `FairnessTest.waitingInputOfManyAccountsIsReadWithinASecondOnASaturatedLoop` and `ordersAheadOfACancelInWaitingInputAreRefusedWithinASecondOnASaturatedLoop`. They replace two tests that
+were expected to fail, with the same input. Those counted polls of 1 ms, and so demanded the long iterations of the failed attempt; these count the time of a loop that polls every 100 ms.

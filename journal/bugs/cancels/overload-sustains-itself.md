@@ -1,6 +1,6 @@
 # An overload with many cancels sustained itself after the load had ended
 
-**Partly fixed.** With 2,190 sessions the overload ends within 20 s. With 10,300 it still lasts for minutes.
+**Fixed** in two steps. This part is the first, after which an overload of 10,300 sessions still lasted for minutes. [The second](#the-remaining-causes) follows it.
 
 **Symptom.** Three sites of one node were offered 1,000,000 requests/s for 5 s, among them 550,000 cancels from 10,300 sessions:
 
@@ -32,7 +32,7 @@ The cost: while a shard has overdue cancels, the 2 s timeout of its orders is no
 That was 37% of the client threads' samples, and the gateway keeps the cancels of a closed session. It now adds a session to the third site and keeps the first. It replaces one
 only if that has closed, has had a rejection, or holds a mass cancel that needs no relay any more. Its gain alone is not measured.
 
-**Cause 3, open: handshakes for clients that have left.** Every session with an overdue cancel opens a relay session, and a link gives up after 10 s of silence.
+**Cause 3: handshakes for clients that have left.** Every session with an overdue cancel opens a relay session, and a link gives up after 10 s of silence.
 The listen queues held up to 4,077 connections, and a node worked through 200 to 400 handshakes a second, which all failed. It then computes each handshake after its client's timeout. Before the changes, that took as
 much CPU as the shard loop. With both changes a1 still failed 21,000 and 26,000 handshakes. This has no test.
 
@@ -58,3 +58,41 @@ A further run had a build in which each poll of a shard listed all accounts. A p
 **Wrong guess.** We first blamed the relay alone, and then the history reads of repeated cancels. Node a1 repeated only 1,236 answers in the stuck run.
 
 **Tests.** `OverdueCancelsTest.reviewsAtMostOneOverdueCancelPerTenMicroseconds` and `CancelRelayTest.slowSitesGetOneCopyEachAndTheFirstCanStillAcceptIt`.
+
+## The remaining causes
+
+The same command ran on 0.7.0 with counters for every reason of a disconnection, and with profiles. The nodes were confined to two CPUs, and the generator had six others.
+**The earlier guess, that handshakes sustain the overload, was only a part.** Seven mechanisms each turned delay into more work:
+
+| Cause | Evidence in 0.7.0 | Fix |
+|---|---|---|
+| A gateway iteration handled 500 requests of every busy account, and every ready socket. The ring from the shard loop then got 1 ms | Iterations of seconds. 63 of 64 subscriptions timed out in the first 6 s, and each then replayed 3,400 streams and resent its commands | An iteration serves 512 sockets, and 32 requests of an account once it has handled 4,000. Waiting input gets a third of the loop, and a ring with a backlog half (`GatewayContext`, `Inbox`) |
+| The accounts' windows added up to 136,000 commands in the leaders' queues, so a trader's single cancel waited behind them | All 9,000 traders opened two relay sessions, and the generator ran out of descriptors | `CommandWindows` shrinks all windows while the loop has 8,192 commands in flight |
+| The relay copied every overdue cancel to both other sites, which were overloaded too | 1.1 million copies in 6 s | A window for each site, which grows only with fast acceptances, and is 2 while the own site works through its backlog. A relay session has no standby |
+| Handshakes took a third of a node's CPU time | 3,000 relay sessions per node | 50 a second and thread while requests take over 1 s (`NodeHealth.isOverloaded`) |
+| **Why live sessions disconnected:** a heartbeat waited behind its connection's unread requests, so the client gave up after 10 s. The node would likewise have logged out, after 15 s, a session that it did not read | 198 disconnections in one sample of 3 s. Each resent the session's whole backlog | The node sends heartbeats of its own to such a session, and does not count it as silent |
+| A resent order may have run, so the library retried its refusal every 100 ms until the request timeout | 50,000 refusals a second at one node, 25 s after the load | `OverloadRetries` sends rounds whose size follows the acceptances |
+| The scan of overdue cancels was a tenth of the loop only if the loop had a whole CPU | 110,000 reviews a second at a fifth of a CPU | No scan passes a cancel while the leader answers. An order behind one expires when it is released |
+
+**Results.** One run each, on a host with other work. The time runs from the end of the load to the last first answer, within the 3 s between samples.
+
+| `--rate` | Cancels | 0.7.0 | Fixed |
+|---|---|---|---|
+| 20,000 | 0.55 million | Stopped after 35 s, with 6,500 connections at a1 instead of 3,372, and 14,000 refusals a second | 16 s; every connection back to normal |
+| 100,000 | 2.75 million | Stopped after 97 s, without progress | 56 s; every connection back to normal |
+
+**What remains is the backlog itself.** A cancel is never refused, and each is committed at three sites. In the second row the shard loops alone used over 70 CPU seconds, so two CPUs
+need over 35 s whatever the rest does.
+
+**Failed attempts.**
+
+- A budget for waiting input in rows, computed from the elapsed time, made iterations longer. A starved loop needs 13 times the nominal time for a row, so the slice is now measured.
+- The first heartbeats came from the sweep of sessions. That is background work, and took over 10 s per round: 227 sessions still disconnected.
+- A relay window that only followed the other site's speed grew in an overload too, because fair queueing serves a new session quickly. In virtual time it added 54% to the requests, against 21% with the window of 2.
+- The relay's window and the loop's window without the rest: the subscriptions still timed out, and the run had not recovered after 70 s.
+
+**Costs.** While a site is working through a backlog of cancels, few of them reach the other sites early; a mass cancel always does. A session without a standby reconnects more slowly to an overloaded node.
+No format changes. Clients of 0.7.0 accept the node's heartbeats.
+
+**Tests.** `OverloadScenarioTest` gives simulated leaders a finite speed. Without the fixes its sites receive 51% more requests than were sent, and a trader's cancel takes 12 s; with them 14% and 1.7 s.
+`CancelRelayTest`, `OverloadRetriesTest`, `FairnessTest`, `AdmissionTest`, `MemoryLimitTest`, `InboxTest` and `HandshakeQueueTest` have a case for each cause. The limit of 512 sockets has no test.

@@ -8,7 +8,7 @@ final class AccountUsage {
     /** Indexed by {@link ClientResource}. Only {@link MemoryLimit} changes it. */
     final long[] usedUnits = new long[ClientResource.values().length];
 
-    /** The commands that count against the account's window; see {@link ThrottledCommands}. */
+    /** The commands that count against the account's window; see {@link CommandWindows}. */
     int windowCommandCount;
 
     /** One bit for each shard at which the account has throttled commands. */

@@ -1,5 +1,6 @@
 package dev.mulberry.node.gateway;
 
+import dev.mulberry.node.runtime.NodeHealth;
 import dev.mulberry.protocol.Reason;
 import java.util.concurrent.TimeUnit;
 
@@ -28,6 +29,9 @@ final class AdmissionControl {
     /** A late queue that would take longer than this to drain is shed without waiting for more intervals. */
     private static final long MAX_DRAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
+    /** With this delay in two intervals, the node limits its handshakes; see {@link NodeHealth#isOverloaded}. */
+    private static final long OVERDUE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private static final int OVERLOADED_INTERVALS_UNTIL_SHEDDING = 3;
     private static final int SHARD_CAPACITY = 32 * 1024;
     private static final int LOOP_CAPACITY = 64 * 1024;
@@ -40,6 +44,7 @@ final class AdmissionControl {
     private static final int MEMORY_DIVISOR = 2;
 
     private final CommandPool pool;
+    private final NodeHealth health;
     private final int shardCapacity;
     private final int loopCapacity;
     private final int guaranteedCount;
@@ -51,11 +56,13 @@ final class AdmissionControl {
     // The current interval.
     private long intervalStartNanos;
     private long minDelayNanos;
+    private long maxDelayNanos;
     private long completedCount;
     private boolean hasRefused;
 
     AdmissionControl(GatewayContext context, CommandPool pool) {
         this.pool = pool;
+        health = context.getNode().getHealth();
         shardCapacity = context.scaleSize(SHARD_CAPACITY, 64);
         loopCapacity = context.scaleSize(LOOP_CAPACITY, 128);
         guaranteedCount = context.scaleSize(GUARANTEED_COUNT, 16);
@@ -78,6 +85,12 @@ final class AdmissionControl {
     void recordCompletion(int queuedCount, long arrivalNanos, long nowNanos) {
         if (nowNanos - intervalStartNanos >= INTERVAL_NANOS) {
             updateQueueLimit(queuedCount, nowNanos - intervalStartNanos);
+            // One late interval is the end of a stall, after which sessions may have to reconnect.
+            boolean isOverdue = maxDelayNanos > OVERDUE_DELAY_NANOS;
+            if (isOverdue && nowNanos - arrivalNanos > OVERDUE_DELAY_NANOS) {
+                health.recordOverload(nowNanos);
+            }
+            maxDelayNanos = 0;
             previousMinDelayNanos = minDelayNanos;
             intervalStartNanos = nowNanos;
             minDelayNanos = Long.MAX_VALUE;
@@ -85,6 +98,7 @@ final class AdmissionControl {
             hasRefused = false;
         }
         minDelayNanos = Math.min(minDelayNanos, nowNanos - arrivalNanos);
+        maxDelayNanos = Math.max(maxDelayNanos, nowNanos - arrivalNanos);
         completedCount++;
     }
 

@@ -15,13 +15,19 @@ final class CommandPool {
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
 
     private final MemoryLimit memory;
+    private final CommandWindows windows;
     private int throttledCount;
 
     /** The units of {@link #memory} that long client texts take, beyond one for each command. */
     private long extraUnitCount;
 
-    CommandPool(MemoryLimit memory) {
+    CommandPool(MemoryLimit memory, CommandWindows windows) {
         this.memory = memory;
+        this.windows = windows;
+    }
+
+    CommandWindows getWindows() {
+        return windows;
     }
 
     MemoryLimit getMemoryLimit() {
@@ -78,7 +84,7 @@ final class CommandPool {
     void releaseCommand(PendingCommand command) {
         command.getSession().addPendingCommands(-1);
         addUnits(command, -1);
-        command.setInWindow(false);
+        windows.setInWindow(command, false);
         command.setSession(null);
         command.massCancel = null;
         command.ruleRejection = null;

@@ -91,7 +91,7 @@ final class CommandQueue {
     private final GatewayContext context;
     private final int shardId;
     private final CommandPool pool;
-    private final int accountWindowSize;
+    private final CommandWindows windows;
     private final ShardProgress progress;
     /** For each origin, the least position that a held command waits for. */
     private final Cursor heldThreshold;
@@ -114,7 +114,7 @@ final class CommandQueue {
         this.shardId = shardId;
         this.progress = progress;
         pool = context.getCommandPool();
-        accountWindowSize = ThrottledCommands.getWindowSize(context);
+        windows = pool.getWindows();
         admission = new AdmissionControl(context, pool);
         held = new ArrayDeque<>();
         throttled = new ThrottledCommands(context, shardId);
@@ -170,15 +170,12 @@ final class CommandQueue {
     }
 
     /** Moves unsent commands into {@code batch}, as far as the windows allow. */
-    void writeCommands(BatchWriter batch) {
+    void writeCommands(BatchWriter batch, long nowNanos) {
         if (firstNumber == nextNumber) {
             slotOriginNumber = nextNumber;
         }
-        while (!hasBacklog
-                && !unsent.isEmpty()
-                && hasRoom(batch)
-                && unsent.element().tryEnterWindow(accountWindowSize)) {
-            writeCommand(batch, unsent.remove());
+        while (!hasBacklog && !unsent.isEmpty() && hasRoom(batch) && windows.tryAddCommand(unsent.element())) {
+            writeCommand(batch, unsent.remove(), nowNanos);
         }
         if (!hasUnsentCommands()) {
             return;
@@ -188,7 +185,7 @@ final class CommandQueue {
         }
         throttled.releaseCommands(released, firstNumber, nextNumber);
         while (!released.isEmpty() && hasRoom(batch)) {
-            writeCommand(batch, released.remove());
+            writeCommand(batch, released.remove(), nowNanos);
         }
         hasBacklog = held.size() + throttled.getSize() + released.size() > 0;
     }
@@ -200,7 +197,7 @@ final class CommandQueue {
         for (long number = nextNumber - 1; number >= firstNumber; number--) {
             PendingCommand command = takeInFlight(number);
             if (command != null) {
-                command.setInWindow(false);
+                windows.setInWindow(command, false);
                 unsent.addFirst(command);
                 // The leader may have refused this copy and applied the mass cancel behind it, without the answers
                 // arriving.
@@ -292,10 +289,17 @@ final class CommandQueue {
         return nextNumber - firstNumber < inFlight.length;
     }
 
-    private void writeCommand(BatchWriter batch, PendingCommand command) {
+    private void writeCommand(BatchWriter batch, PendingCommand command, long nowNanos) {
         if (isAbandoned(command)) {
             withdrawIfOvertaken(command);
             pool.releaseCommand(command);
+            return;
+        }
+        if (nowNanos - command.arrivalNanos >= ShardProgress.WAIT_TIMEOUT_NANOS
+                && !command.cancel
+                && !command.transmitted) {
+            withdrawIfOvertaken(command);
+            context.rejectCommand(command, UNAVAILABLE);
             return;
         }
         if (followsRefusedMassCancel(command)) {
@@ -336,13 +340,14 @@ final class CommandQueue {
         return nowNanos >= nextExpiryNanos;
     }
 
-    void expireCommands(long nowNanos, boolean partlyPartitioned) {
+    /** Refuses overdue requests. {@code established} tells whether the leader answers, so that the queue moves. */
+    void expireCommands(long nowNanos, boolean established, boolean partlyPartitioned) {
         overdueCancels.beginScan(partlyPartitioned);
         expireFrom(held, nowNanos);
         scanHeldCommands();
         expireFrom(released, nowNanos);
         if (throttled.getSize() > 0) {
-            throttled.visitCommands(commands -> expireOldest(commands, nowNanos));
+            throttled.visitCommands(commands -> expireOldest(commands, nowNanos, established));
         }
         expireFrom(unsent, nowNanos);
         long overdueCount = overdueCancels.getReviewedCount();
@@ -366,16 +371,20 @@ final class CommandQueue {
 
     private void requeueCommands(ArrayDeque<PendingCommand> commands) {
         while (!commands.isEmpty()) {
-            commands.getLast().setInWindow(false);
+            windows.setInWindow(commands.getLast(), false);
             unsent.addFirst(commands.removeLast());
         }
     }
 
-    /** A throttled queue can be long, and it moves, so an order in it expires only when it is among the oldest. */
-    private void expireOldest(ArrayDeque<PendingCommand> commands, long nowNanos) {
+    /**
+     * A throttled queue can be long, so an order in it expires only when it is among the oldest. While the queue moves,
+     * one behind a cancel expires in {@link #writeCommand}.
+     */
+    private void expireOldest(ArrayDeque<PendingCommand> commands, long nowNanos, boolean established) {
         ArrayDeque<PendingCommand> oldest = new ArrayDeque<>();
         while (oldest.size() < inFlight.length
                 && !commands.isEmpty()
+                && !(established && commands.element().cancel)
                 && nowNanos - commands.element().arrivalNanos >= ShardProgress.WAIT_TIMEOUT_NANOS) {
             oldest.add(commands.remove());
         }

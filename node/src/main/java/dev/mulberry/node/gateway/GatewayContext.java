@@ -5,6 +5,7 @@ import dev.mulberry.node.feed.BatchWriter;
 import dev.mulberry.node.feed.ReportWriter;
 import dev.mulberry.node.runtime.BackgroundScheduler;
 import dev.mulberry.node.runtime.FairScheduler;
+import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.NodeContext;
 import dev.mulberry.node.runtime.Pacer;
@@ -22,14 +23,21 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** What the parts of one gateway loop share. */
 final class GatewayContext {
-    /** What one poll spends on waiting input and book updates: about half a millisecond. */
+    /** What a poll of a short iteration spends on waiting input and book updates: about {@link #MIN_SLICE_NANOS}. */
     static final int ROWS_PER_POLL = 4096;
+
+    /** What all input may spend between two polls before that of busy accounts waits: about 4,000 requests. */
+    static final int ROWS_AT_ONCE = 16_384;
+
+    private static final long MIN_SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+    private static final long MAX_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** The owner of the background jobs that serve no single account. */
     static final int LOOP_OWNER_ID = ReportWriter.ALL_ACCOUNTS - 1;
@@ -60,6 +68,9 @@ final class GatewayContext {
     @SuppressWarnings("UnusedVariable") // See keepLoadedValue.
     private long prefetchSink;
 
+    /** When the previous slice ended with jobs left, or {@link Loop#NO_DEADLINE}. */
+    private long jobsEndNanos = Loop.NO_DEADLINE;
+
     private long pollNumber;
     private long channelsToPoll;
     private long replayingShardMask;
@@ -79,7 +90,7 @@ final class GatewayContext {
         for (ClientResource resource : ClientResource.values()) {
             memoryLimits.put(resource, new MemoryLimit(resource, node.getSettings()));
         }
-        commandPool = new CommandPool(getMemoryLimit(ClientResource.COMMANDS));
+        commandPool = new CommandPool(getMemoryLimit(ClientResource.COMMANDS), new CommandWindows(this));
     }
 
     NodeContext getNode() {
@@ -149,8 +160,24 @@ final class GatewayContext {
         if (!stalledInputs.isEmpty()) {
             stalledInputs.removeIf(SessionInput::tryResume);
         }
-        scheduler.getBudget().reset(ROWS_PER_POLL);
-        scheduler.runJobs();
+        if (scheduler.hasJobs()) {
+            runJobSlice();
+        }
+        scheduler.getBudget().reset(ROWS_AT_ONCE);
+    }
+
+    /** With a fixed slice, the long iterations of a saturated loop would starve the jobs. */
+    private void runJobSlice() {
+        long nowNanos = getNowNanos();
+        long sliceNanos =
+                Math.clamp((nowNanos - Math.min(nowNanos, jobsEndNanos)) / 2, MIN_SLICE_NANOS, MAX_SLICE_NANOS);
+        long endNanos = nowNanos + sliceNanos;
+        scheduler.getBudget().reset(ROWS_PER_POLL * sliceNanos / MIN_SLICE_NANOS);
+        do {
+            scheduler.runNextJob();
+            nowNanos = getNowNanos();
+        } while (scheduler.hasJobs() && !scheduler.getBudget().isExhausted() && nowNanos < endNanos);
+        jobsEndNanos = scheduler.hasJobs() ? nowNanos : Loop.NO_DEADLINE;
     }
 
     /** Adds an input that waits for room among the unanswered requests. Each poll tries to resume it. */

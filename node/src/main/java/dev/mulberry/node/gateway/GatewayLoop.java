@@ -102,7 +102,8 @@ public final class GatewayLoop implements ClientAcceptor {
     @Override
     public ClientConnectionListener acceptConnection(ClientConnection connection) {
         Session session = sessions.openSession(connection);
-        return new SessionInput(context, session, connection, access.getSharedFrame(), new FrameDispatcher(session));
+        return new SessionInput(
+                context, heartbeats, session, connection, access.getSharedFrame(), new FrameDispatcher(session));
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.mulberry.protocol.Frame;
 import dev.mulberry.protocol.FrameWriter;
 import dev.mulberry.protocol.HeartbeatDecoder;
 import dev.mulberry.protocol.HeartbeatEncoder;
+import dev.mulberry.protocol.Protocol;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,6 +25,9 @@ final class HeartbeatResponder {
 
     /** Exceeds the client library's longest failover timeout. */
     private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    /** Below the client library's default failover timeout. */
+    private static final long KEEPALIVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private record DelayedEcho(Session session, long dueNanos) {}
 
@@ -54,6 +58,18 @@ final class HeartbeatResponder {
                         context.getNowNanos() + Math.min(MAX_DELAY_NANOS, session.getHeartbeatIntervalNanos())));
             }
             channels.forEach(ShardChannel::requestProbe);
+        }
+    }
+
+    /**
+     * Answers in advance for a session whose heartbeat may be waiting behind its requests. The client would otherwise
+     * reconnect and send them all again.
+     */
+    void sendKeepaliveIfDue(Session session) {
+        if (session.tryStartKeepalive(context.getNowNanos(), KEEPALIVE_INTERVAL_NANOS) && !mayBeIsolated()) {
+            FrameWriter output = session.getOutput();
+            output.endFrame(
+                    output.beginFrame(new HeartbeatEncoder()).sequence(0).referenceTimestamp(Protocol.NO_TIMESTAMP));
         }
     }
 

@@ -80,25 +80,10 @@ final class PendingCommand {
     /** How far the session's stream had passed in this site's log when the command arrived, or where it started. */
     long streamPosition;
 
+    /** Only {@link CommandWindows} changes it. */
+    boolean inWindow;
+
     private @Nullable Session session;
-    private boolean inWindow;
-
-    /** Sets whether the command counts against its account's window. */
-    void setInWindow(boolean newInWindow) {
-        if (inWindow != newInWindow) {
-            inWindow = newInWindow;
-            getSession().getUsage().windowCommandCount += newInWindow ? 1 : -1;
-        }
-    }
-
-    /**
-     * Counts the command against its account's window and returns true, unless the window has {@code windowSize}
-     * commands.
-     */
-    boolean tryEnterWindow(int windowSize) {
-        setInWindow(getSession().getUsage().windowCommandCount < windowSize);
-        return inWindow;
-    }
 
     /** Returns whether it is a mass cancel itself, and not one of its withdrawals. */
     boolean isMassCancel() {

@@ -259,7 +259,7 @@ final class RequestHandler {
             context.keepLoadedValue(
                     channels.get(shardId).getProgress().getCursor().get(0));
         }
-        boolean backlogged = !isPost && session.isInputBacklogged();
+        boolean backlogged = session.shedsNextRequest(isPost);
         if (shardId == UNKNOWN_SHARD
                 || (!backlogged && channels.get(shardId).admitsRequest(session.getUsage(), isPost))) {
             return false;

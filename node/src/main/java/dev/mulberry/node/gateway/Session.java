@@ -43,8 +43,13 @@ final class Session extends ReportStreams {
     private static final int MAX_EXCESS_BYTES = 8 << 20;
 
     private static final int MAX_DEFERRED_BYTES = 3 * 1024;
-    private static final long MAX_INPUT_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-    private static final long MAX_INPUT_SHEDDING_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MAX_FULL_SOCKET_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long MAX_INPUT_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    /** After a backlog of this duration, one of every {@link #ADMISSION_DIVISOR} requests is admitted. */
+    private static final long FULL_SHEDDING_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final int ADMISSION_DIVISOR = 16;
     private static final long LOGON_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final int MAX_SILENT_INTERVAL_COUNT = 3;
 
@@ -83,13 +88,22 @@ final class Session extends ReportStreams {
     private long lastWriteNanos;
     private boolean closed;
     private boolean dealer;
+    private boolean inputWaiting;
     private @Nullable ReferenceData appliedReferenceData;
     private long silenceTimeoutNanos = LOGON_TIMEOUT_NANOS;
     private long lastReceiveNanos;
+
+    /** Since when each read has left input in the socket. */
+    private long fullSocketSinceNanos = Loop.NO_DEADLINE;
+
+    /** Since when input has been in the socket after a read, or waiting for the loop. */
     private long inputBacklogSinceNanos = Loop.NO_DEADLINE;
+
     private @Nullable Account account;
     private @Nullable RateLimiter rateLimiter;
 
+    private long lastKeepaliveNanos;
+    private int backloggedRequestCount;
     private boolean readinessSent;
     private int sentUnreachableSiteMask = -1;
     private int sentRevocationCount;
@@ -166,18 +180,38 @@ final class Session extends ReportStreams {
 
     void recordInput(long nowNanos) {
         lastReceiveNanos = nowNanos;
+        boolean hasUnreadInput = connection.hasUnreadInput();
+        fullSocketSinceNanos = hasUnreadInput ? Math.min(fullSocketSinceNanos, nowNanos) : Loop.NO_DEADLINE;
         inputBacklogSinceNanos =
-                connection.hasUnreadInput() ? Math.min(inputBacklogSinceNanos, nowNanos) : Loop.NO_DEADLINE;
+                hasUnreadInput || inputWaiting ? Math.min(inputBacklogSinceNanos, nowNanos) : Loop.NO_DEADLINE;
     }
 
     /**
-     * Returns whether requests queue in the socket, because this loop lacks the time for them. A cancel cannot overtake
-     * there, so the queue must be emptied by refusals, which cost a fraction of an answered order. If even refusals
-     * cannot empty it, they end, because the loop would otherwise fill nothing.
+     * Returns whether to refuse the next request, because the input has been queueing for lack of this loop's time. A
+     * cancel cannot overtake there, so the queue must be emptied by refusals, which cost a fraction of an answered
+     * order. If even refusals do not empty it, a few requests pass, because the loop would otherwise fill nothing.
      */
-    boolean isInputBacklogged() {
+    boolean shedsNextRequest(boolean isPost) {
         long backlogNanos = lastReceiveNanos - inputBacklogSinceNanos;
-        return backlogNanos > MAX_INPUT_BACKLOG_NANOS && backlogNanos < MAX_INPUT_SHEDDING_NANOS;
+        boolean isLate = backlogNanos > MAX_INPUT_BACKLOG_NANOS
+                || (!isPost && lastReceiveNanos - fullSocketSinceNanos > MAX_FULL_SOCKET_NANOS);
+        return isLate && (backlogNanos < FULL_SHEDDING_NANOS || backloggedRequestCount++ % ADMISSION_DIVISOR != 0);
+    }
+
+    /** Returns true once per {@code intervalNanos} of an input backlog. Other output is no answer to a heartbeat. */
+    boolean tryStartKeepalive(long nowNanos, long intervalNanos) {
+        boolean isDue = nowNanos - Math.max(lastKeepaliveNanos, inputBacklogSinceNanos) >= intervalNanos;
+        lastKeepaliveNanos = isDue ? nowNanos : lastKeepaliveNanos;
+        return isDue;
+    }
+
+    /** Stops or resumes reading the socket, while input that has been read waits for the loop. */
+    void setInputWaiting(boolean waiting) {
+        inputWaiting = waiting;
+        connection.setInputPaused(waiting);
+        if (waiting) {
+            inputBacklogSinceNanos = Math.min(inputBacklogSinceNanos, context.getNowNanos());
+        }
     }
 
     long getLastReceiveNanos() {
@@ -209,9 +243,9 @@ final class Session extends ReportStreams {
         return refused;
     }
 
-    /** Closes a silent session. */
+    /** Closes a silent session. One whose socket the loop does not read is not silent. */
     void checkActivity(long nowNanos) {
-        if (nowNanos - lastReceiveNanos > silenceTimeoutNanos) {
+        if (!inputWaiting && nowNanos - lastReceiveNanos > silenceTimeoutNanos) {
             long timeoutMillis = TimeUnit.NANOSECONDS.toMillis(silenceTimeoutNanos);
             String missing = account == null ? "logon" : "message";
             logOut(Reason.HEARTBEAT_TIMEOUT, "no " + missing + " arrived within " + timeoutMillis + " ms");

@@ -16,12 +16,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Splits one connection's input into messages, within the loop's work budget. Once an account's input has used its rows
  * for a poll, the rest waits its turn in the {@link FairScheduler} and the socket is not read, so TCP slows the sender.
- * Nothing is refused or reordered. Input also waits while the account is at its limit of unanswered requests: a refused
- * withdrawal would let its target outlive the mass cancel behind it.
+ * Nothing is reordered, and {@link Session#shedsNextRequest} keeps the wait short. Input also waits while the account
+ * is at its limit of unanswered requests: a refused withdrawal would let its target outlive the mass cancel behind it.
  */
 final class SessionInput implements ClientConnectionListener, FrameReader.Handler {
     /** What an account may spend between two polls before its input waits: about 500 requests. */
     static final int ROWS_PER_ACCOUNT = 2048;
+
+    /** The same once all accounts together have spent {@link GatewayContext#ROWS_AT_ONCE}: 32 requests. */
+    static final int REDUCED_ROWS_PER_ACCOUNT = 128;
 
     static final int ROWS_PER_MESSAGE = WorkBudget.ROWS_PER_EVENT;
 
@@ -35,6 +38,7 @@ final class SessionInput implements ClientConnectionListener, FrameReader.Handle
 
     private final GatewayContext context;
     private final WorkBudget budget;
+    private final HeartbeatResponder heartbeats;
     private final Session session;
     private final ClientConnection connection;
     private final FrameReader frameReader;
@@ -50,11 +54,13 @@ final class SessionInput implements ClientConnectionListener, FrameReader.Handle
 
     SessionInput(
             GatewayContext context,
+            HeartbeatResponder heartbeats,
             Session session,
             ClientConnection connection,
             Frame sharedFrame,
             FrameReader.Handler handler) {
         this.context = context;
+        this.heartbeats = heartbeats;
         this.session = session;
         this.connection = connection;
         this.handler = handler;
@@ -102,6 +108,7 @@ final class SessionInput implements ClientConnectionListener, FrameReader.Handle
 
     /** Schedules the waiting input and returns true, unless it must go on waiting for room. */
     boolean tryResume() {
+        heartbeats.sendKeepaliveIfDue(session);
         if (isAtCommandLimit() && !session.isClosed()) {
             return false;
         }
@@ -122,7 +129,8 @@ final class SessionInput implements ClientConnectionListener, FrameReader.Handle
             account.inputRowCount = 0;
         }
         long startRowCount = budget.getSpentRowCount();
-        int consumedBytes = readFrames(buffer, offset, length, ROWS_PER_ACCOUNT - account.inputRowCount);
+        int accountRowCount = budget.isExhausted() ? REDUCED_ROWS_PER_ACCOUNT : ROWS_PER_ACCOUNT;
+        int consumedBytes = readFrames(buffer, offset, length, accountRowCount - account.inputRowCount);
         account.inputRowCount += budget.getSpentRowCount() - startRowCount + ROWS_PER_READ;
         return consumedBytes;
     }
@@ -149,7 +157,7 @@ final class SessionInput implements ClientConnectionListener, FrameReader.Handle
     private void deferInput(DirectBuffer input) {
         if (waitingInput == null) {
             waitingInput = new ArrayDeque<>();
-            connection.setInputPaused(true);
+            session.setInputWaiting(true);
             addJob();
         }
         waitingInput.add(input);
@@ -180,7 +188,7 @@ final class SessionInput implements ClientConnectionListener, FrameReader.Handle
             return;
         }
         waitingInput = null;
-        connection.setInputPaused(false);
+        session.setInputWaiting(false);
         if (connectionClosed) {
             session.close();
         }

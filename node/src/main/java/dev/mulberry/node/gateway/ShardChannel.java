@@ -266,7 +266,9 @@ final class ShardChannel {
         }
         if (commands.isExpiryDue(nowNanos)) {
             commands.expireCommands(
-                    nowNanos, /* partlyPartitioned= */ !isEstablished() && partialReachability.getAsBoolean());
+                    nowNanos,
+                    isEstablished(),
+                    /* partlyPartitioned= */ !isEstablished() && partialReachability.getAsBoolean());
         }
         boolean replaying = context.isShardReplaying(shardId);
         if (replaying && isEstablished()) {
@@ -275,7 +277,7 @@ final class ShardChannel {
         }
         BatchWriter batch = pendingBatch != null ? pendingBatch : beginBatch(context.getSharedBatch());
         if (isEstablished()) {
-            commands.writeCommands(batch);
+            commands.writeCommands(batch, nowNanos);
         }
         boolean hasItems = batch.getLength() > EMPTY_BATCH_BYTES;
         boolean waiting = hasItems || replaying || heldRefusals != null || !commands.isEmpty();

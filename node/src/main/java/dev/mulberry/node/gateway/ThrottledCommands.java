@@ -7,20 +7,11 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
- * One shard's commands of the accounts that have used their <em>window</em>, which is the number of commands that an
- * account may have on their way from one gateway loop, over all shards. The queue of an account that sends too much
- * thus forms here, and not in front of other accounts at the leaders. An account's commands for one shard stay in
- * order.
+ * One shard's commands of the accounts that have used their window; see {@link CommandWindows}. The queue of an account
+ * that sends too much thus forms here, and not in front of other accounts at the leaders. An account's commands for one
+ * shard stay in order.
  */
 final class ThrottledCommands {
-    /** About three milliseconds of a shard loop. */
-    static final int WINDOW_SIZE = 1024;
-
-    /**
-     * What an account sends to each shard per round trip in any case, so that a stalled shard cannot block the others.
-     */
-    static final int MIN_BATCH_SIZE = 8;
-
     private static final class Backlog {
         final ArrayDeque<PendingCommand> commands = new ArrayDeque<>();
 
@@ -31,17 +22,14 @@ final class ThrottledCommands {
     private final Map<AccountUsage, Backlog> backlogs = new LinkedHashMap<>();
     private final CommandPool pool;
     private final long shardBit;
-    private final int windowSize;
+    private final CommandWindows windows;
     private int commandCount;
+    private long scannedFirstNumber;
 
     ThrottledCommands(GatewayContext context, int shardId) {
         pool = context.getCommandPool();
         shardBit = 1L << shardId;
-        windowSize = getWindowSize(context);
-    }
-
-    static int getWindowSize(GatewayContext context) {
-        return context.scaleSize(WINDOW_SIZE, 32);
+        windows = pool.getWindows();
     }
 
     int getSize() {
@@ -60,7 +48,7 @@ final class ThrottledCommands {
     /** Adds {@code command} to {@code released} if its account may send it, and otherwise keeps it. */
     void addCommand(PendingCommand command, ArrayDeque<PendingCommand> released) {
         AccountUsage account = command.getSession().getUsage();
-        if ((account.throttledShardMask & shardBit) == 0 && command.tryEnterWindow(windowSize)) {
+        if ((account.throttledShardMask & shardBit) == 0 && windows.tryAddCommand(command)) {
             released.add(command);
         } else {
             account.throttledShardMask |= shardBit;
@@ -76,15 +64,17 @@ final class ThrottledCommands {
      * @param nextNumber the number that the head of {@code released} will get
      */
     void releaseCommands(ArrayDeque<PendingCommand> released, long firstNumber, long nextNumber) {
-        if (commandCount == 0) {
+        boolean idle = firstNumber == nextNumber;
+        // With hundreds of throttled accounts, a scan in each poll would take much of an overloaded loop.
+        if (commandCount == 0 || (!idle && firstNumber == scannedFirstNumber && windows.isLoopWindowFull())) {
             return;
         }
-        boolean idle = firstNumber == nextNumber;
+        scannedFirstNumber = firstNumber;
         updateBacklogs((account, backlog) -> {
-            int minCount = idle || backlog.lastCommandNumber < firstNumber ? MIN_BATCH_SIZE : 0;
-            int count = Math.min(backlog.commands.size(), Math.max(minCount, windowSize - account.windowCommandCount));
+            int minCount = idle || backlog.lastCommandNumber < firstNumber ? windows.getMinBatchSize() : 0;
+            int count = Math.min(backlog.commands.size(), Math.max(minCount, windows.getRoom(account)));
             for (; count > 0; count--) {
-                backlog.commands.element().setInWindow(true);
+                windows.setInWindow(backlog.commands.element(), true);
                 released.add(backlog.commands.remove());
                 backlog.lastCommandNumber = nextNumber + released.size() - 1;
             }

@@ -8,6 +8,8 @@ public final class NodeHealth {
     /** Long enough for the load estimates of placement to forget a catch-up. */
     private static final long CATCH_UP_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    private static final long OVERLOAD_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private final ClockGuard clockGuard;
     private final DiskSpaceState diskSpace;
 
@@ -28,6 +30,9 @@ public final class NodeHealth {
 
     /** Written by each shard's {@code ShardImporter}. */
     private volatile long catchUpEndNanos;
+
+    /** Written by each gateway loop's {@code AdmissionControl}. */
+    private volatile long overloadEndNanos = Long.MIN_VALUE;
 
     NodeHealth(ClockGuard clockGuard, DiskSpaceState diskSpace) {
         this.clockGuard = clockGuard;
@@ -72,6 +77,15 @@ public final class NodeHealth {
 
     public void recordCatchUp(long nowNanos) {
         catchUpEndNanos = nowNanos + CATCH_UP_MEMORY_NANOS;
+    }
+
+    /** Returns whether requests have recently waited for over a second at this node although their shard answers. */
+    public boolean isOverloaded(long nowNanos) {
+        return nowNanos < overloadEndNanos;
+    }
+
+    public void recordOverload(long nowNanos) {
+        overloadEndNanos = nowNanos + OVERLOAD_MEMORY_NANOS;
     }
 
     /** Returns whether an operator has asked this node to hand over its leaderships. */

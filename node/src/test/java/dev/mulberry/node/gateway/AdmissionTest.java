@@ -7,9 +7,11 @@ import static dev.mulberry.protocol.ReportType.FILL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mulberry.node.gateway.FakeClient.Report;
+import dev.mulberry.node.runtime.NodeHealth;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.protocol.Reason;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -73,6 +75,38 @@ class AdmissionTest extends VenueFixture {
 
         assertThat(trader.reasons).isEmpty();
         assertThat(trader.reports).hasSize(2);
+    }
+
+    @Test
+    void goesOnRefusingMostRequestsWhileTheSocketStaysBacklogged() {
+        dealer.unreadInput = true;
+        dealer.post(2, 0, 100);
+        venue.runMillis(1100);
+
+        LongStream.range(3, 3 + 160).forEach(requestId -> dealer.post(requestId, 0, 100));
+        venue.runMillis(50);
+
+        assertThat(dealer.reasons).containsOnly(Reason.OVERLOADED).hasSize(150);
+    }
+
+    @Test
+    void nodeIsOverloadedWhileAnswersTakeOverASecondButNotAfterAStall() {
+        NodeHealth health = venue.getNode(NodeId.parseName("a2")).getHealth();
+        leader.committing = false;
+        buyUnits(trader, 1, 20);
+        venue.runMillis(1500);
+        leader.committing = true;
+        buyUnits(trader, 21, 20);
+        assertThat(health.isOverloaded(venue.getMonotonicNanos())).isFalse();
+
+        venue.shipping = false;
+        leader.maxCommandsPerStep = 1;
+        LongStream.rangeClosed(100, 2100).forEach(id -> trader.cancel(2 * id, 0, 2 * id - 1));
+        venue.runMillis(1800);
+        assertThat(health.isOverloaded(venue.getMonotonicNanos())).isTrue();
+
+        venue.runMillis(2500);
+        assertThat(health.isOverloaded(venue.getMonotonicNanos())).isFalse();
     }
 
     @Test

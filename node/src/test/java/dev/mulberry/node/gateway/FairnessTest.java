@@ -2,7 +2,6 @@ package dev.mulberry.node.gateway;
 
 import static dev.mulberry.protocol.ReportType.FILL;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.mulberry.protocol.BookDecoder;
 import dev.mulberry.protocol.BookQueryEncoder;
@@ -17,8 +16,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** One account sends far too much, and another on the same gateway loop must not notice. */
 class FairnessTest extends VenueFixture {
@@ -83,9 +80,7 @@ class FairnessTest extends VenueFixture {
     @Test
     void inputBeyondTheBudgetWaitsWithItsSocketPausedAndKeepsItsOrder() {
         int messageCount = 10_000;
-        flooder.sendTogether(() -> LongStream.range(0, messageCount)
-                .forEach(sequence ->
-                        flooder.sendMessage(new HeartbeatEncoder(), heartbeat -> heartbeat.sequence(sequence))));
+        flooder.sendTogether(() -> sendHeartbeats(flooder, messageCount));
         trader.buy(1, 0, 1);
         venue.runMillis(3);
 
@@ -100,54 +95,85 @@ class FairnessTest extends VenueFixture {
         assertThat(listEchoes()).hasSize(messageCount).isSorted();
     }
 
-    /** An overloaded loop polls about twice a second, so a cancel must not wait for a poll per busy account. */
+    /** A cancel must not wait for a poll per busy account. */
     @Test
-    @ExpectedToFail(
-            value = "all accounts whose input waits share about 1,000 requests per poll",
-            withExceptions = MultipleFailuresError.class)
-    void eachAccountWithWaitingInputGetsItsRowsInEveryPoll() {
-        int pollCount = 3;
-        List<FakeClient> clients = IntStream.rangeClosed(3, 62)
-                .mapToObj(number -> venue.connect("a2", "trader-" + number))
-                .toList();
+    void waitingInputOfManyAccountsIsReadWithinASecondOnASaturatedLoop() {
+        List<FakeClient> clients = connectTraders(60);
         for (FakeClient client : clients) {
             client.sendTogether(() -> {
-                LongStream.range(0, pollCount * SessionInput.ROWS_PER_ACCOUNT / SessionInput.ROWS_PER_MESSAGE)
-                        .forEach(sequence ->
-                                client.sendMessage(new HeartbeatEncoder(), heartbeat -> heartbeat.sequence(sequence)));
+                sendHeartbeats(client, 3 * SessionInput.ROWS_PER_ACCOUNT / SessionInput.ROWS_PER_MESSAGE);
                 client.cancel(2, 0, 1);
             });
         }
 
-        venue.runMillis(pollCount + 3);
+        runSlowPolls();
 
-        assertAll(() -> assertThat(clients)
-                .filteredOn(client -> client.getReportTypes().contains(ReportType.CANCEL_PENDING))
-                .hasSameSizeAs(clients));
+        assertThat(clients).allMatch(client -> client.getReportTypes().contains(ReportType.CANCEL_PENDING));
     }
 
-    /** Ten polls take 5 s on a gateway loop that lacks the CPU time to read its sockets. */
     @Test
-    @ExpectedToFail(
-            value = "a connection's requests are handled in order, about 500 per poll",
-            withExceptions = MultipleFailuresError.class)
-    void aCancelOvertakesTheUnreadOrdersOfItsConnection() {
+    void ordersAheadOfACancelInWaitingInputAreRefusedWithinASecondOnASaturatedLoop() {
         flooder.sendTogether(() -> {
             LongStream.rangeClosed(1, 20_000).forEach(requestId -> flooder.buy(requestId, 0, 1));
             flooder.cancel(30_001, 1, 30_000);
         });
 
-        venue.runMillis(10);
+        runSlowPolls();
 
-        assertAll(() -> assertThat(flooder.getReportTypes()).contains(ReportType.CANCEL_PENDING));
+        assertThat(flooder.getReportTypes()).contains(ReportType.CANCEL_PENDING);
+        assertThat(flooder.reasons).containsOnly(Reason.OVERLOADED);
+    }
+
+    @Test
+    void busyAccountsTogetherCannotProlongAnIterationOrDelayAnother() {
+        List<FakeClient> clients = connectTraders(60);
+        clients.forEach(client -> client.sendTogether(() -> sendHeartbeats(client, 500)));
+        trader.buy(1, 0, 1);
+        long handledCount =
+                clients.stream().filter(client -> !client.inputPaused).count();
+        venue.runMillis(3);
+
+        assertThat(handledCount * 500 * SessionInput.ROWS_PER_MESSAGE).isLessThan(2 * GatewayContext.ROWS_AT_ONCE);
+        assertThat(trader.getReportTypes()).containsExactly(FILL);
+    }
+
+    @Test
+    void busyAccountsTogetherKeepTheLeadersQueueShortForAnother() {
+        venue.shipping = false;
+        leader.maxCommandsPerStep = 4;
+        for (FakeClient client : connectTraders(20)) {
+            client.sendTogether(() ->
+                    LongStream.rangeClosed(1, 200).forEach(id -> client.cancel(2 * id, 0, 2 * id - 1)));
+        }
+        venue.runMillis(300);
+
+        trader.cancel(2, 0, 1);
+        venue.runMillis(100);
+
+        assertThat(trader.getReportTypes()).contains(ReportType.CANCEL_PENDING);
+    }
+
+    @Test
+    void orderThatWaitedBehindItsAccountsCancelsDoesNotRunLate() {
+        venue.shipping = false;
+        leader.maxCommandsPerStep = 1;
+        FakeClient other = venue.connect("a2", "dealer-2");
+        leader.committing = false;
+        other.sendTogether(() -> {
+            LongStream.rangeClosed(1, 100).forEach(id -> other.cancel(2 * id, 0, 2 * id - 1));
+            other.post(1000, 0, 5);
+        });
+        venue.runMillis(2500);
+        leader.committing = true;
+        venue.runMillis(500);
+
+        assertThat(other.reasons).containsExactly(Reason.UNAVAILABLE);
     }
 
     @Test
     void aCancelInWaitingInputRunsAlthoughItsConnectionHasClosed() {
         dealer.sendTogether(() -> {
-            LongStream.range(0, 2000)
-                    .forEach(sequence ->
-                            dealer.sendMessage(new HeartbeatEncoder(), heartbeat -> heartbeat.sequence(sequence)));
+            sendHeartbeats(dealer, 2000);
             dealer.cancel(2, 0, 1);
         });
         dealer.disconnect();
@@ -212,6 +238,26 @@ class FairnessTest extends VenueFixture {
 
         assertThat(leader.getEngine().getQueries().getPostingCount()).isZero();
         assertThat(trader.getTemplateIds()).contains(MassCancelAcceptedDecoder.TEMPLATE_ID);
+    }
+
+    private List<FakeClient> connectTraders(int clientCount) {
+        return IntStream.range(3, 3 + clientCount)
+                .mapToObj(number -> venue.connect("a2", "trader-" + number))
+                .toList();
+    }
+
+    private static void sendHeartbeats(FakeClient client, int heartbeatCount) {
+        LongStream.range(0, heartbeatCount)
+                .forEach(sequence ->
+                        client.sendMessage(new HeartbeatEncoder(), heartbeat -> heartbeat.sequence(sequence)));
+    }
+
+    /** Runs one second of a loop that lacks CPU time, and so polls only ten times. */
+    private void runSlowPolls() {
+        for (int pollIndex = 0; pollIndex < 10; pollIndex++) {
+            venue.runMillis(1);
+            venue.skipMillis(99);
+        }
     }
 
     private List<Long> listEchoes() {

@@ -8,6 +8,7 @@ import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.protocol.BookDecoder;
 import dev.mulberry.protocol.BookQueryEncoder;
 import dev.mulberry.protocol.ClientReference;
+import dev.mulberry.protocol.HeartbeatDecoder;
 import dev.mulberry.protocol.Instrument;
 import dev.mulberry.protocol.InstrumentQueryEncoder;
 import dev.mulberry.protocol.MassCancelAcceptedDecoder;
@@ -29,6 +30,22 @@ class MemoryLimitTest {
     private final FakeVenue venue = new FakeVenue(1, 256 << 20);
     private final NodeSettings settings = venue.getNode(NodeId.parseName("a1")).getSettings();
     private final FakeClient neighbour = venue.connect("a1", "trader-2");
+
+    @Test
+    void sessionWhoseInputWaitsForRoomGetsHeartbeatsAndIsNotLoggedOut() {
+        venue.getLeader(FakeVenue.SITE_A, 0).committing = false;
+        FakeClient canceller = venue.connect("a2", "trader-1");
+        long cancelCount = ClientResource.COMMANDS.getAccountLimit(settings) + 100;
+        canceller.sendTogether(() ->
+                LongStream.rangeClosed(1, cancelCount).forEach(id -> canceller.cancel(2 * id, 0, 2 * id - 1)));
+
+        venue.runMillis(16_000);
+
+        assertThat(canceller.inputPaused).isTrue();
+        assertThat(canceller.closed).isFalse();
+        assertThat(canceller.mapMessages(new HeartbeatDecoder(), HeartbeatDecoder::sequence))
+                .hasSizeGreaterThan(120);
+    }
 
     @Test
     void refusesAnAccountsLogonBeyondItsConnectionsUntilOneCloses() {

@@ -13,6 +13,7 @@ import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,13 +26,15 @@ public final class ClientListener {
     private static final int MAX_CONNECTION_COUNT = 50_000;
 
     private final LoopGroup loops;
+    private final BooleanSupplier overloadCheck;
     private final int connectionLimit = getConnectionLimit();
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final AtomicInteger assignedCount = new AtomicInteger();
     private final LongAdder refusedConnections;
     private final LongAdder failedHandshakes;
 
-    public ClientListener(LoopGroup loops, Counters counters) {
+    public ClientListener(LoopGroup loops, Counters counters, BooleanSupplier overloadCheck) {
+        this.overloadCheck = overloadCheck;
         this.loops = loops;
         refusedConnections = counters.getCounter("client_connections_refused");
         failedHandshakes = counters.getCounter("client_handshakes_failed");
@@ -51,7 +54,8 @@ public final class ClientListener {
     /** Returns the bound address. */
     public InetSocketAddress listen(HandshakeGroup handshakes, InetSocketAddress address, SslContext tls)
             throws IOException {
-        return handshakes.listenWithQueue(address, tls, this::admitConnection, refusedConnections::increment);
+        return handshakes.listenWithQueue(
+                address, tls, this::admitConnection, overloadCheck, refusedConnections::increment);
     }
 
     private Handshake admitConnection(Channel channel) {

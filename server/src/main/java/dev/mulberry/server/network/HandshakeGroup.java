@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -57,6 +58,7 @@ public final class HandshakeGroup implements AutoCloseable {
             InetSocketAddress address,
             SslContext tls,
             Function<Channel, Handshake> handshakeFactory,
+            BooleanSupplier overloadCheck,
             Runnable timeoutListener)
             throws IOException {
         Map<EventLoop, HandshakeQueue> queuesByLoop = new ConcurrentHashMap<>();
@@ -64,7 +66,8 @@ public final class HandshakeGroup implements AutoCloseable {
             Handshake handshake = handshakeFactory.apply(channel);
             queuesByLoop
                     .computeIfAbsent(
-                            channel.eventLoop(), loop -> new HandshakeQueue(loop, System::nanoTime, timeoutListener))
+                            channel.eventLoop(),
+                            loop -> new HandshakeQueue(loop, System::nanoTime, overloadCheck, timeoutListener))
                     .addChannel(channel, () -> addHandlers(channel, tls, handshake));
         });
     }

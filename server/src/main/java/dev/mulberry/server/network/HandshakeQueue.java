@@ -5,6 +5,7 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -20,14 +21,21 @@ final class HandshakeQueue {
 
     static final int STARTS_PER_ITERATION = 8;
 
+    /** The interval between starts at an overloaded node. A handshake and its subscription take about 2 ms there. */
+    static final long OVERLOAD_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
     private record Entry(Channel channel, Runnable handshakeStarter, long deadlineNanos) {}
 
     private final Queue<Entry> entries = new ArrayDeque<>();
     private final EventLoop loop;
     private final LongSupplier nanoClock;
     private final Runnable timeoutListener;
+    private final BooleanSupplier overloadCheck;
+    private long lastStartNanos = Long.MIN_VALUE;
 
-    HandshakeQueue(EventLoop loop, LongSupplier nanoClock, Runnable timeoutListener) {
+    /** @param overloadCheck tells whether the node is too slow to answer the sessions that it has */
+    HandshakeQueue(EventLoop loop, LongSupplier nanoClock, BooleanSupplier overloadCheck, Runnable timeoutListener) {
+        this.overloadCheck = overloadCheck;
         this.loop = loop;
         this.nanoClock = nanoClock;
         this.timeoutListener = timeoutListener;
@@ -44,13 +52,17 @@ final class HandshakeQueue {
 
     /** Unlike an ordinary task, a scheduled one runs only after the loop has served its sockets again. */
     private void scheduleStarts() {
-        var _ = loop.schedule(this::startHandshakes, 0, TimeUnit.NANOSECONDS);
+        long nowNanos = nanoClock.getAsLong();
+        long startNanos =
+                overloadCheck.getAsBoolean() ? Math.max(nowNanos, lastStartNanos + OVERLOAD_INTERVAL_NANOS) : nowNanos;
+        var _ = loop.schedule(this::startHandshakes, startNanos - nowNanos, TimeUnit.NANOSECONDS);
     }
 
     private void startHandshakes() {
         long nowNanos = nanoClock.getAsLong();
         int startCount = 0;
-        while (startCount < STARTS_PER_ITERATION && !entries.isEmpty()) {
+        int maxStartCount = overloadCheck.getAsBoolean() ? 1 : STARTS_PER_ITERATION;
+        while (startCount < maxStartCount && !entries.isEmpty()) {
             Entry entry = entries.remove();
             if (!entry.channel().isOpen()) {
                 continue;
@@ -60,6 +72,7 @@ final class HandshakeQueue {
                 var _ = entry.channel().close();
             } else {
                 startCount++;
+                lastStartNanos = nowNanos;
                 startHandshake(entry);
             }
         }

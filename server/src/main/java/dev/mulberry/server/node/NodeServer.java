@@ -28,6 +28,9 @@ import java.util.function.Function;
 
 /** One {@link Node} with its threads and sockets. */
 public final class NodeServer {
+    /** An overloaded loop that read thousands of sockets at once would let its subscriptions time out meanwhile. */
+    private static final int MAX_SOCKETS_PER_ITERATION = 512;
+
     private final ServerEnvironment environment;
     private final NodeTls tls;
     private final LoopGroup loops;
@@ -51,7 +54,7 @@ public final class NodeServer {
                 new LoopCounts(
                         config.settings().shardLoopCount(), config.settings().gatewayLoopCount()),
                 environment.timeSource(),
-                Sockets.createIoHandlerFactory(),
+                Sockets.createIoHandlerFactory(MAX_SOCKETS_PER_ITERATION),
                 environment.failureHandler());
         node = new Node(config, fileSystem, continuity, new ThreadRuntime());
         node.getContext().setOtherSiteAddresses(environment.peerDirectory()::getOtherSiteAddresses);
@@ -60,7 +63,12 @@ public final class NodeServer {
         logWriter = new LogWriter(node.getWriteAheadLog(), counters, environment.failureHandler());
         peers = new PeerNetwork(
                 loops, environment.handshakes(), tls, environment.peerDirectory(), node.getAdmission(), counters);
-        clients = new ClientListener(loops, counters);
+        clients = new ClientListener(
+                loops,
+                counters,
+                () -> node.getContext()
+                        .getHealth()
+                        .isOverloaded(environment.timeSource().getMonotonicNanos()));
     }
 
     /** Applies {@link LogWriter#useIoUring} to the first shard loop. Call before {@link #startThreads}. */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -14,9 +16,10 @@ class HandshakeQueueTest {
     private final EmbeddedChannel loopOwner = new EmbeddedChannel();
     private final AtomicLong clockNanos = new AtomicLong();
     private final AtomicInteger timeoutCount = new AtomicInteger();
+    private final AtomicBoolean isOverloaded = new AtomicBoolean();
     private final List<Integer> startedIndexes = new ArrayList<>();
-    private final HandshakeQueue queue =
-            new HandshakeQueue(loopOwner.eventLoop(), clockNanos::get, timeoutCount::incrementAndGet);
+    private final HandshakeQueue queue = new HandshakeQueue(
+            loopOwner.eventLoop(), clockNanos::get, isOverloaded::get, timeoutCount::incrementAndGet);
 
     @Test
     void startsAFewHandshakesPerIterationInOrderOfArrival() {
@@ -51,6 +54,23 @@ class HandshakeQueueTest {
     }
 
     @Test
+    void overloadedNodeStartsOneHandshakePerInterval() {
+        loopOwner.freezeTime();
+        isOverloaded.set(true);
+        IntStream.range(0, 5).forEach(this::addChannel);
+        loopOwner.runScheduledPendingTasks();
+        loopOwner.runScheduledPendingTasks();
+        assertThat(startedIndexes).containsExactly(0);
+
+        advanceOneInterval();
+        assertThat(startedIndexes).containsExactly(0, 1);
+
+        isOverloaded.set(false);
+        advanceOneInterval();
+        assertThat(startedIndexes).hasSize(5);
+    }
+
+    @Test
     void failedStartClosesOnlyItsChannel() {
         EmbeddedChannel failingChannel = new EmbeddedChannel();
         queue.addChannel(failingChannel, () -> {
@@ -62,6 +82,12 @@ class HandshakeQueueTest {
 
         assertThat(failingChannel.isOpen()).isFalse();
         assertThat(startedIndexes).containsExactly(1);
+    }
+
+    private void advanceOneInterval() {
+        clockNanos.addAndGet(HandshakeQueue.OVERLOAD_INTERVAL_NANOS);
+        loopOwner.advanceTimeBy(HandshakeQueue.OVERLOAD_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
+        loopOwner.runScheduledPendingTasks();
     }
 
     private EmbeddedChannel addChannel(int index) {

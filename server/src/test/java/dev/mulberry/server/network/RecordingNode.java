@@ -84,8 +84,8 @@ final class RecordingNode implements PeerDirectory {
         admission = new PeerAdmission(context, identityGuard, timeSource);
         network = new PeerNetwork(loops, handshakes, tls, this, admission, new Counters());
         peerAddress = network.listen(anyPort);
-        clientAddress =
-                new ClientListener(loops, new Counters()).listen(handshakes, anyPort, tls.clientListenerContext());
+        clientAddress = new ClientListener(loops, new Counters(), () -> false)
+                .listen(handshakes, anyPort, tls.clientListenerContext());
         peerAddresses.put(nodeId, peerAddress);
         loops.startThreads(RecordingLoop::new);
     }

@@ -92,7 +92,9 @@ final class NodeProcess implements NodeRuntime {
     @Override
     public List<ShardService> createShardObservers(Shard shard) {
         host.registerShard(shard);
-        return cluster.createObservers(shard);
+        List<ShardService> observers = new ArrayList<>(cluster.createObservers(shard));
+        observers.add(new EventCostObserver(host, getLoopContext(Address.ofShard(host.getId(), shard.getShardId()))));
+        return observers;
     }
 
     boolean areApplyThreadsStarved() {

@@ -43,6 +43,7 @@ final class SimulatedLoop implements LoopContext, Transport {
     private long timerNanos = Loop.NO_DEADLINE;
 
     private int busyPollCount;
+    private long busyUntilNanos;
 
     SimulatedLoop(NodeProcess process, Scheduler scheduler, TimeSource clock, int address) {
         this.process = process;
@@ -126,6 +127,12 @@ final class SimulatedLoop implements LoopContext, Transport {
         }
     }
 
+    /** Delays the next iteration by {@code costNanos}. */
+    void spendTime(long costNanos) {
+        busyUntilNanos = Math.max(busyUntilNanos, scheduler.getNowNanos()) + costNanos;
+        busyPollCount = 0;
+    }
+
     void attachLogWriter(SimulatedLogWriter newLogWriter) {
         logWriter = newLogWriter;
     }
@@ -143,6 +150,10 @@ final class SimulatedLoop implements LoopContext, Transport {
     }
 
     private void runIteration() {
+        if (scheduler.getNowNanos() < busyUntilNanos) {
+            process.scheduleAt(busyUntilNanos, this::runIteration);
+            return;
+        }
         isWakePending = false;
         if (isPaused) {
             return;

@@ -62,6 +62,7 @@ public final class SimulatedNode {
     private boolean isArchiveHung;
     private boolean areApplyThreadsStarved;
     private double busyShare;
+    private long eventCostNanos;
     private @Nullable NodeProcess process;
 
     SimulatedNode(Cluster cluster, NodeConfig config) {
@@ -340,6 +341,11 @@ public final class SimulatedNode {
         busyShare = share;
     }
 
+    /** Makes each event that the node produces or imports as a leader occupy its shard loop for {@code cost}. */
+    public void setEventCost(Duration cost) {
+        eventCostNanos = cost.toNanos();
+    }
+
     public void setDiskLatency(Duration typicalLatency) {
         diskLatencyNanos = typicalLatency.toNanos();
     }
@@ -389,6 +395,10 @@ public final class SimulatedNode {
 
     boolean areApplyThreadsStarved() {
         return areApplyThreadsStarved;
+    }
+
+    long getEventCostNanos() {
+        return eventCostNanos;
     }
 
     double getBusyShare() {
