@@ -33,7 +33,7 @@ The valid runs show no cost in latency. Their mean CPU time is 3% higher, which 
 ## Not checked
 
 - Nobody has tried to break the second round of fixes, which answered those testers, nor the fixes of mass cancels, time zone data, backups and the command line.
-- `models/daily_limit.pml` lacks the count of fills before a first limit. A new time zone that returns to a day of rules version 6 is covered only by seeds 320 and 700019.
+- `models/daily_limit.pml` lacks the count of fills before a first limit.
 - The refreshed planted bugs compile, but only `pool-withholds-nothing` was searched for.
 - No load ran on contended claims across mixed releases.
 - The simulator accepts any expiry for a daily limit of a firm that has one. Its random workload has no wrong NTP servers.

@@ -25,10 +25,10 @@ so on the day of a retirement that count does not end.
 | After a move to the west, refuse orders until the begun day returns | A venue that is set up on an American evening could not trade until midnight, with nothing used |
 
 A second tester broke the first version. A site that missed both a removal and the next limit did not count, and its word ended the others' counts. A limit now carries the number of its activations, and a pool
-takes the word only of a shard that knows the latest. A change of zone that began no day also erased the previous day's count, which a second change then needed. The fills that release 0.7.0 made without a limit are in no count.
+takes the word only of a shard that knows the latest. A change of zone that began no day also erased the previous day's count, which a second change then needed. The fills that release 0.7.0 made without a limit are [recounted from the history](first-limit-omitted-fills-before-the-upgrade.md).
 
 **Test.** `DailyLimitScenarioTest`. The simulator's checker now takes the limit, the zone and the date from the operator's changes and the fill's timestamp, and sums the fills from before a limit too. Half of
-the seeds with limits set the first one amid faults. Seed 320 then showed that a new zone cannot recount a day that ended under rules version 6, so a shard that returns to such a day counts the whole limit as used.
+the seeds with limits set the first one amid faults. Seed 320 then showed that a new zone cannot recount a day that ended under rules version 6, so a shard that returned to such a day counted the whole limit as used, until the recount replaced that.
 The checker at first excused that, and had lost its rule that a new day begins; a reviewer (a model) found both.
 The Spin model does not cover the count.
 

@@ -354,6 +354,13 @@
     <field name="firmId" id="1" type="int32"/>
   </sbe:message>
 
+  <!-- Charges a firm the value of the day's fills that earlier rules did not count, which the leader has read from the history. -->
+  <sbe:message name="RecountCommand" id="76" sinceVersion="7">
+    <field name="firmId" id="1" type="int32"/>
+    <field name="day" id="2" type="int32"/>
+    <field name="uncountedValue" id="3" type="int64"/>
+  </sbe:message>
+
   <!-- Another shard's message about a firm's allowance, as that shard's engine wrote it. See Allowances.java for the terms. -->
   <sbe:message name="AllowanceCommand" id="74" sinceVersion="6">
     <field name="firmId" id="1" type="int32"/>

@@ -118,7 +118,11 @@ final class EntryProcessor {
         int previousRulesVersion = state.controls().getRulesVersion();
         beginEntry(entry, offset, length);
         long nowNanos = state.clock().getShardTimeNanos();
-        if (idleUntilNanos <= nowNanos || state.controls().getRulesVersion() != previousRulesVersion) {
+        boolean hasNewRules = state.controls().getRulesVersion() != previousRulesVersion;
+        if (hasNewRules) {
+            state.allowances().recordUpgrade(previousRulesVersion, state.logs().getLastTimestamp(state.getLocalSite()));
+        }
+        if (idleUntilNanos <= nowNanos || hasNewRules) {
             runDueWork();
         }
         int limit = offset + length;

@@ -4,6 +4,7 @@ import dev.mulberry.engine.allowance.DailyLimit;
 import dev.mulberry.engine.command.DailyLimitCommandEncoder;
 import dev.mulberry.engine.command.MessageHeaderEncoder;
 import dev.mulberry.engine.command.PriceBandCommandEncoder;
+import dev.mulberry.engine.command.RecountCommandEncoder;
 import dev.mulberry.engine.command.TimeZoneCommandEncoder;
 import dev.mulberry.engine.command.ValueRulesCommandEncoder;
 import dev.mulberry.engine.site.PriceBand;
@@ -50,6 +51,15 @@ public final class RiskCommandWriter {
                 .controlVersion(controlVersion)
                 .utcOffsetSeconds(utcOffsetSeconds)
                 .zoneChangeCount(zoneChangeCount)
+                .limit();
+    }
+
+    public int writeRecount(int firmId, int dayId, long uncountedValue) {
+        return new RecountCommandEncoder()
+                .wrapAndApplyHeader(buffer, 0, header)
+                .firmId(firmId)
+                .day(dayId)
+                .uncountedValue(uncountedValue)
                 .limit();
     }
 

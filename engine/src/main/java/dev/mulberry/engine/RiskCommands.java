@@ -6,6 +6,7 @@ import dev.mulberry.engine.command.AllowanceRefreshCommandDecoder;
 import dev.mulberry.engine.command.DailyLimitCommandDecoder;
 import dev.mulberry.engine.command.MessageHeaderDecoder;
 import dev.mulberry.engine.command.PriceBandCommandDecoder;
+import dev.mulberry.engine.command.RecountCommandDecoder;
 import dev.mulberry.engine.command.TimeZoneCommandDecoder;
 import dev.mulberry.engine.command.ValueRulesCommandDecoder;
 import dev.mulberry.engine.ledger.Request;
@@ -38,6 +39,8 @@ final class RiskCommands {
                 exchange.refreshFirm(new AllowanceRefreshCommandDecoder()
                         .wrapAndApplyHeader(buffer, offset, header)
                         .firmId());
+            case RecountCommandDecoder.TEMPLATE_ID ->
+                exchange.applyRecount(new RecountCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
             case ValueRulesCommandDecoder.TEMPLATE_ID ->
                 applyValueRules(new ValueRulesCommandDecoder().wrapAndApplyHeader(buffer, offset, header));
             case PriceBandCommandDecoder.TEMPLATE_ID ->

@@ -26,6 +26,9 @@ import dev.mulberry.protocol.Values;
  * <p>The fills of a firm without a limit leave its shards in debt. After a first limit or a new time zone, a pool is
  * <em>counting</em>, and has nothing available, until it has paid the debts of its site's shards and each peer has
  * reported that it has none.
+ *
+ * <p>Earlier rules counted no fill of a firm without a limit. On their last day, a shard's leader therefore
+ * <em>recounts</em> a limited firm's fills from the history. A count awaits that.
  */
 public final class Allowances {
     /** From this version, fills count whether or not their firm has a limit. */
@@ -86,11 +89,8 @@ public final class Allowances {
     /** 0 for a limit that was last set under earlier rules. */
     private static final int ACTIVATION_COUNT = LAYOUT.addInt();
 
-    /** The last day whose use is unknown, because it ended, or had its last fill, under earlier rules. */
-    private static final int UNKNOWN_DAY = LAYOUT.addInt();
-
-    /** 1 once a day has begun under {@link #COUNTING_RULES_VERSION}. */
-    private static final int HAS_COUNTED_DAY = LAYOUT.addInt();
+    /** 1 plus the {@link #getDayId} whose {@link #USED} includes the fills under earlier rules, or 0. */
+    private static final int RECOUNTED_DAY_ID = LAYOUT.addInt();
 
     private final Table table;
     private final Controls controls;
@@ -102,6 +102,9 @@ public final class Allowances {
     private int shardCount;
     private int activeCount;
 
+    /** The timestamp of this site's last event before {@link #COUNTING_RULES_VERSION}, or 0. */
+    private long lastUncountedTimestamp;
+
     public Allowances(
             StateStore store, ShardClock clock, Controls controls, Membership membership, EngineSettings settings) {
         table = store.createTable("allowances.table", 3 * Table.LONGS_PER_CACHE_LINE);
@@ -112,6 +115,10 @@ public final class Allowances {
         store.addScalar("allowances.shardId", () -> shardId, value -> shardId = (int) value);
         store.addScalar("allowances.shardCount", () -> shardCount, value -> shardCount = (int) value);
         store.addScalar("allowances.activeCount", () -> activeCount, value -> activeCount = (int) value);
+        store.addScalar(
+                "allowances.lastUncountedTimestamp",
+                () -> lastUncountedTimestamp,
+                value -> lastUncountedTimestamp = value);
     }
 
     public LimitDays getDays() {
@@ -124,6 +131,39 @@ public final class Allowances {
 
     public boolean countsAllFirms() {
         return controls.getRulesVersion() >= COUNTING_RULES_VERSION;
+    }
+
+    /** Takes the first entry of a new rules version. {@code lastTimestamp} is that of this site's last event. */
+    public void recordUpgrade(int previousRulesVersion, long lastTimestamp) {
+        if (previousRulesVersion < COUNTING_RULES_VERSION && countsAllFirms()) {
+            lastUncountedTimestamp = lastTimestamp;
+        }
+    }
+
+    /** Returns whether this shard may have made fills on {@code day} that it has not counted. */
+    public boolean isUncountedDay(int day) {
+        return lastUncountedTimestamp != 0 && day <= days.toDay(lastUncountedTimestamp);
+    }
+
+    public boolean needsRecount(int firmId) {
+        return isUncountedDay(getDay(firmId))
+                && isLimited(firmId)
+                && table.getInt(firmId, RECOUNTED_DAY_ID) != 1 + getDayId(firmId);
+    }
+
+    /** Charges the value by which the history of the firm's current day exceeds this shard's count. */
+    public void chargeRecount(int firmId, long uncountedValue) {
+        long value = Math.clamp(uncountedValue, 0, MAX_COUNTED_VALUE - getUsed(firmId));
+        table.setInt(firmId, RECOUNTED_DAY_ID, 1 + getDayId(firmId));
+        if (value > 0) {
+            table.set(
+                    firmId,
+                    LAST_FILL_TIMESTAMP,
+                    Math.max(table.get(firmId, LAST_FILL_TIMESTAMP), lastUncountedTimestamp));
+        }
+        table.add(firmId, USED, value);
+        addToBalance(firmId, -value);
+        recordCountedShard(firmId, shardId);
     }
 
     /** Returns whether {@link #chargeFill} must get the fills of the firm's orders. */
@@ -207,12 +247,13 @@ public final class Allowances {
         shardId = newShardId;
         shardCount = newShardCount;
         long previousShare = computeShare(firmId);
-        if (needsCount(firmId, limit)) {
-            startCount(firmId);
-        }
+        boolean startsCount = needsCount(firmId, limit);
         table.setInt(firmId, ACTIVATION_COUNT, limit.activationCount());
         activeCount += (limit.active() ? 1 : 0) - table.getInt(firmId, ACTIVE);
         table.setInt(firmId, ACTIVE, limit.active() ? 1 : 0);
+        if (startsCount) {
+            startCount(firmId);
+        }
         table.set(firmId, MAX_VALUE, limit.maxValue());
         table.set(firmId, REDUCTION_TOTAL, limit.reductionTotal());
         addToBalance(firmId, computeShare(firmId) - previousShare);
@@ -231,11 +272,6 @@ public final class Allowances {
         }
         days.commitCurrentDay();
         long lastFillTimestamp = table.get(firmId, LAST_FILL_TIMESTAMP);
-        if (countsAllFirms() && table.getInt(firmId, HAS_COUNTED_DAY) == 0) {
-            boolean endsUndatedUse = day > getDay(firmId) && lastFillTimestamp == 0 && getUsed(firmId) > 0;
-            table.setInt(firmId, UNKNOWN_DAY, getDay(firmId) - (endsUndatedUse ? 0 : 1));
-            table.setInt(firmId, HAS_COUNTED_DAY, 1);
-        }
         // Earlier rules recorded no timestamp.
         if (isNewZone && (lastFillTimestamp == 0 ? getDay(firmId) : days.toDay(lastFillTimestamp)) >= day) {
             if (days.toDay(table.get(firmId, PREVIOUS_FILL_TIMESTAMP)) >= day) {
@@ -254,16 +290,16 @@ public final class Allowances {
             table.set(firmId, USED, 0);
             table.set(firmId, ROUNDING_FRACTIONS, 0);
         }
-        if (isNewZone && day <= table.getInt(firmId, UNKNOWN_DAY)) {
-            table.set(firmId, USED, Math.max(getUsed(firmId), getMaxValue(firmId)));
-        }
-        if (isNewZone) {
-            startCount(firmId);
-        }
         boolean reissuesShares = isNewZone && isLimited(firmId) && isPool(firmId) && getDay(firmId) >= day - 1;
         table.setBits(firmId, UNCOUNTED_SITES, LOST_SITES_FLAG, reissuesShares);
         table.setInt(firmId, DAY, day);
         table.setInt(firmId, ZONE_CHANGE_COUNT, days.getZoneChangeCount());
+        if (isNewZone) {
+            startCount(firmId);
+        }
+        if (awaitsRecount(firmId) && !isUncountedDay(day)) {
+            recordCountedShard(firmId, shardId);
+        }
         table.setInt(firmId, SHARING_SITES, days.findSharingSites(day));
         table.set(firmId, BALANCE, -getUsed(firmId));
         addToBalance(firmId, computeShare(firmId));
@@ -282,7 +318,9 @@ public final class Allowances {
                 || ((sites & LOST_SITES_FLAG) != 0 && days.hasLostSite(getDay(firmId)));
     }
 
-    /** Returns a bit for each shard of this site whose use the pool does not know. */
+    /**
+     * Returns a bit for each shard of this site whose use the pool does not know. Another shard has only its own bit.
+     */
     public long getUncountedShards(int firmId) {
         return table.get(firmId, UNCOUNTED_SHARDS);
     }
@@ -402,6 +440,13 @@ public final class Allowances {
             table.set(firmId, UNCOUNTED_SHARDS, (-1L >>> (Long.SIZE - shardCount)) & ~(1L << shardId));
             table.setBits(firmId, UNCOUNTED_SITES, membership.getActiveSites() & ~Sites.toSet(localSite), true);
         }
+        if (needsRecount(firmId)) {
+            table.set(firmId, UNCOUNTED_SHARDS, getUncountedShards(firmId) | (1L << shardId));
+        }
+    }
+
+    private boolean awaitsRecount(int firmId) {
+        return (getUncountedShards(firmId) & (1L << shardId)) != 0;
     }
 
     /** Keeps a later retirement or replacement from reviving a count that has ended. */

@@ -57,7 +57,7 @@ final class FirmLimitCommand {
             summary = maxValue == 0
                     ? firm.name() + " has no daily value limit"
                     : firm.name() + " has max_daily_value " + maxValue + " for the fills of its orders"
-                            + (previousValue == 0 ? ", including today's earlier ones since the last upgrade" : "");
+                            + (previousValue == 0 ? ", including today's earlier ones" : "");
             if (maxValue != 0 && data.getFirms().countAccounts(firm, AccountRole.DEALER) > 0) {
                 firmsWithDealers.add(firm.name());
             }

@@ -19,6 +19,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.LongArrayQueue;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * On a shard's leader, sends the engine's allowance messages and proposes those that arrive. It holds no state of its
@@ -48,6 +49,7 @@ public final class AllowanceService implements ShardService {
     /** The value of {@link Shard#getProposedBytes} after each command that may be unapplied. */
     private final LongArrayQueue proposedBytesByCommand = new LongArrayQueue();
 
+    private @Nullable FillRecount recount;
     private int nextFirmId;
     private long nextScanNanos;
 
@@ -106,6 +108,9 @@ public final class AllowanceService implements ShardService {
     @Override
     public void onLeadershipLost() {
         proposedBytesByCommand.clear();
+        if (recount != null) {
+            recount.cancel();
+        }
     }
 
     @Override
@@ -135,6 +140,9 @@ public final class AllowanceService implements ShardService {
     private void refreshFirms(long wallNanos) {
         Allowances allowances = shard.getEngine().getControls().getAllowances();
         int day = allowances.getDays().computeDayAt(wallNanos);
+        if (allowances.isUncountedDay(day)) {
+            continueRecount(day, wallNanos);
+        }
         int firmCount =
                 shard.getNodeContext().getReferenceData().getFirms().getFirms().size();
         int endFirmId = Math.min(firmCount, nextFirmId + FIRMS_PER_STEP);
@@ -149,6 +157,15 @@ public final class AllowanceService implements ShardService {
             }
         }
         nextFirmId = nextFirmId < firmCount ? nextFirmId : 0;
+    }
+
+    private void continueRecount(int day, long wallNanos) {
+        if (recount == null || recount.hasEnded()) {
+            recount = FillRecount.create(shard, day);
+        }
+        if (recount != null) {
+            recount.resume(wallNanos);
+        }
     }
 
     private void answerQuery(int source, UsageQueryDecoder query) {

@@ -21,9 +21,11 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 
 /**
@@ -51,12 +53,19 @@ final class DailyLimitChecker {
     private final Map<DataKey, ReferenceData> dataByKey = new HashMap<>();
     private final Map<Integer, List<Fill>> fillsByFirmId = new HashMap<>();
     private final Map<Integer, NavigableSet<DailyLimit>> limitsByFirmId = new HashMap<>();
+    private final Set<Integer> firmIdsLimitedBeforeUpgrade = new HashSet<>();
 
     /** Follows each entry and poll of each replica. A replaying one may have no reference data yet. */
     void recordControls(Shard shard) {
         ReferenceData data = shard.getNodeContext().getReferenceData();
         if (dataByKey.put(createKey(shard, data.getVersion()), data) == null) {
             data.getDailyLimits().forEach((firmId, limit) -> getLimits(firmId).add(limit));
+        }
+        Allowances allowances = shard.getEngine().getControls().getAllowances();
+        if (!allowances.countsAllFirms() && allowances.hasLimits()) {
+            firmIdsLimitedBeforeUpgrade.addAll(limitsByFirmId.keySet().stream()
+                    .filter(allowances::isLimited)
+                    .toList());
         }
     }
 
@@ -79,7 +88,7 @@ final class DailyLimitChecker {
         DailyLimit limit = data.getDailyLimit(firmId);
         if (event.getType() != EventType.FILL) {
             require(limit.active(), "an order of a firm without a daily limit expires: %s", committed);
-        } else if (limit.active() || shard.getEngine().getRulesVersion() >= Allowances.COUNTING_RULES_VERSION) {
+        } else {
             Instant time = Instant.EPOCH.plusNanos(event.getTimestamp());
             Fill fill = new Fill(
                     key,
@@ -103,6 +112,8 @@ final class DailyLimitChecker {
 
     private void checkFill(CommittedEvent committed, Fill fill, int firmId, DailyLimit knownLimit, ReferenceData data) {
         LocalDate date = LocalDate.ofInstant(fill.time, fill.zone);
+        // A limit from before the upgrade stays in force while the shards recount the day.
+        boolean awaitsRecount = !firmIdsLimitedBeforeUpgrade.contains(firmId);
         Map<ZoneId, Boolean> seenZones = new HashMap<>();
         BigDecimal sum = fillsByFirmId.getOrDefault(firmId, List.of()).stream()
                 .filter(other -> fill.rulesVersion < Allowances.COUNTING_RULES_VERSION
@@ -114,6 +125,8 @@ final class DailyLimitChecker {
                                         || (other.rulesVersion >= Allowances.COUNTING_RULES_VERSION
                                                 && seenZones.computeIfAbsent(
                                                         other.zone, zone -> hasSeenZone(fill.key, zone)))))
+                .filter(other ->
+                        other.wasLimited || other.rulesVersion >= Allowances.COUNTING_RULES_VERSION || awaitsRecount)
                 // What a site filled before it knew the limit is lost with that site.
                 .filter(other -> other.wasLimited || !isRetired(other.key, data))
                 .map(Fill::value)

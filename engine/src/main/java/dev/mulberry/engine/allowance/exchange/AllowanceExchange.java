@@ -6,6 +6,7 @@ import dev.mulberry.engine.command.AllowanceCommandDecoder;
 import dev.mulberry.engine.command.AllowanceCommandEncoder;
 import dev.mulberry.engine.command.DailyLimitCommandDecoder;
 import dev.mulberry.engine.command.MessageHeaderEncoder;
+import dev.mulberry.engine.command.RecountCommandDecoder;
 import dev.mulberry.engine.event.EngineListener;
 import dev.mulberry.engine.ledger.EventLog;
 import dev.mulberry.engine.ledger.Request;
@@ -95,6 +96,15 @@ public final class AllowanceExchange {
             returnBalance(openPoolLink(firmId));
         }
         refreshFirm(firmId);
+    }
+
+    /** Applies the leader's recount of a firm's fills, unless the shard has had one for that day. */
+    public void applyRecount(RecountCommandDecoder command) {
+        int firmId = command.firmId();
+        if (prepareFirm(firmId) && allowances.needsRecount(firmId) && command.day() == allowances.getDayId(firmId)) {
+            allowances.chargeRecount(firmId, command.uncountedValue());
+            refreshFirm(firmId);
+        }
     }
 
     /** Starts the firm's day, fetches a shard's first allowance, or settles a reduction. */
@@ -254,7 +264,9 @@ public final class AllowanceExchange {
             transferAllowance(
                     link, Math.max(0, -command.available() - (links.getSent(link) - command.receivedTotal())));
             boolean hadUncountedShards = allowances.getUncountedShards(firmId) != 0;
-            allowances.recordCountedShard(firmId, links.getShardId(link));
+            if (!isSenderCounting) {
+                allowances.recordCountedShard(firmId, links.getShardId(link));
+            }
             if (hadUncountedShards && allowances.getUncountedShards(firmId) == 0) {
                 sendPeerRequests(firmId, 0);
             }
@@ -271,7 +283,7 @@ public final class AllowanceExchange {
         if (!tryStartInterval(firmId, NEXT_RECALL_NANOS, POOL_RETRY_NANOS)) {
             return;
         }
-        long shards = allowances.getUncountedShards(firmId);
+        long shards = allowances.getUncountedShards(firmId) & ~(1L << allowances.getShardId());
         state.budget().spendRows(Long.bitCount(shards));
         for (; shards != 0; shards &= shards - 1) {
             sendRequest(openLink(firmId, localSite, Long.numberOfTrailingZeros(shards)), 0, 0);
