@@ -22,6 +22,7 @@
       <choice name="silent">2</choice>
       <choice name="diverged">3</choice>
       <choice name="reachable">4</choice>
+      <choice name="mayBeStale">5</choice>
     </set>
     <composite name="SiteProgress" description="The records SiteProgress and LogProgress describe the fields">
       <type name="incarnation" primitiveType="int32"/>

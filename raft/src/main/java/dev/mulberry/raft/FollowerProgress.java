@@ -89,8 +89,12 @@ final class FollowerProgress {
                                 > state.settings.maxRetainedBytes() / RETENTION_DIVISOR);
     }
 
+    boolean isPrompt() {
+        return unansweredHeartbeatCount <= MAX_HEARTBEATS_IN_FLIGHT;
+    }
+
     boolean isUpToDate(long requiredIndex) {
-        return caughtUp && matchIndex >= requiredIndex && unansweredHeartbeatCount <= MAX_HEARTBEATS_IN_FLIGHT;
+        return caughtUp && matchIndex >= requiredIndex && isPrompt();
     }
 
     boolean isFitToLead(long requiredIndex) {

@@ -34,6 +34,10 @@ final class Leader implements Role {
     private boolean serving;
     private boolean heartbeatDue;
     private long heartbeatDeadlineNanos;
+
+    /** The first index after the last stall. Acknowledgements of earlier entries may be from before that stall. */
+    private long indexAfterStall;
+
     private long lastHeartbeatCommitIndex;
 
     /** The commit index one to two heartbeats ago. A member that has acknowledged it is up to date. */
@@ -305,6 +309,9 @@ final class Leader implements Role {
     @Override
     public long poll() {
         if (state.nowNanos >= heartbeatDeadlineNanos) {
+            if (hasStalled(state.nowNanos)) {
+                indexAfterStall = log.getLastIndex() + 1;
+            }
             startHeartbeatInterval();
             if (!hasResponsiveMajority()) {
                 // Followers that still hear this replica take its pre-vote as a resignation.
@@ -354,6 +361,18 @@ final class Leader implements Role {
                 state.registration.onVoterDown(follower.nodeId);
             }
         }
+    }
+
+    boolean mayBeDeposed(long nowNanos) {
+        int promptCount = 1;
+        for (FollowerProgress follower : followers) {
+            promptCount += follower.isVoter() && follower.isPrompt() ? 1 : 0;
+        }
+        return promptCount < majorityCount || hasStalled(nowNanos) || log.getCommitIndex() < indexAfterStall;
+    }
+
+    private boolean hasStalled(long nowNanos) {
+        return nowNanos - heartbeatDeadlineNanos >= 2 * state.settings.heartbeatIntervalNanos();
     }
 
     private boolean hasResponsiveMajority() {

@@ -212,6 +212,14 @@ public final class RaftGroup {
     }
 
     /**
+     * Returns whether this replica leads, but may have a successor that it has not heard of. That holds while a
+     * majority is late to answer, and after a stall of this replica until it has committed a new entry.
+     */
+    public boolean mayBeDeposed(long nowNanos) {
+        return state.getRole() instanceof Leader leader && leader.mayBeDeposed(nowNanos);
+    }
+
+    /**
      * Returns whether this replica is handing over, or was elected and does not serve yet. The group then takes no
      * command until it has applied its log, so the host should do that first, and poll afterwards.
      */

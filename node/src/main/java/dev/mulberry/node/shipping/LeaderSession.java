@@ -269,6 +269,10 @@ final class LeaderSession {
         ticks.setLoadPressure(isHot ? 0 : shard.getLoopContext().getLoadPressure());
         importer.checkProgress(nowNanos);
         commits.checkProgress(nowNanos);
+        if (shard.getRaftGroup().mayBeDeposed(nowNanos) && shard.getUnappliedBytes() == 0) {
+            // The commit of this command, which changes nothing, confirms the leadership of an idle shard.
+            shard.propose(commands.getBuffer(), 0, commands.writeConfirmation(0));
+        }
         List<SiteLink> survivors = links.toList().stream()
                 .filter(link -> link.isConnected(shard.getEngine(), nowNanos) && !isRetired(link))
                 .toList();
@@ -393,6 +397,7 @@ final class LeaderSession {
                 isRemote
                         ? getPeer(site).contact.isSilent(nowNanos)
                         : !(rollbackCheck.hasPassed() && shard.canStamp() && canImport) || hasDeferredCancel(),
+                !isRemote && shard.getRaftGroup().mayBeDeposed(nowNanos),
                 importer.getSubscription(site).createProgress(receiverSite));
     }
 

@@ -170,6 +170,7 @@ final class ShippingReader {
                 flags.connected(),
                 flags.reachable(),
                 flags.silent(),
+                flags.mayBeStale(),
                 log);
     }
 }

@@ -200,6 +200,7 @@ final class ShippingSender {
                 .connected(view.connected())
                 .reachable(view.reachable())
                 .silent(view.silent())
+                .mayBeStale(view.mayBeStale())
                 .diverged(log.diverged());
     }
 }

@@ -89,11 +89,11 @@ final class SiteLink {
 
     /**
      * The echo bounds, on this node's clock, when the heartbeat was sent. A site that cannot log events may hold
-     * unlogged cancels.
+     * unlogged cancels, and a leader's successor may have logged some.
      */
     private void addContactSamples(Heartbeat heartbeat, long nowNanos) {
         long earliestSentNanos = Math.min(nowNanos, heartbeat.echoSentNanos() + heartbeat.echoDelayNanos());
-        if (!getView(site).silent()) {
+        if (!getView(site).silent() && !getView(site).mayBeStale()) {
             contactTime.addSample(
                     getView(site).log().committedIndex(),
                     Math.min(nowNanos, earliestSentNanos + MAX_PROMPT_ROUND_TRIP_NANOS));

@@ -2,6 +2,7 @@ package dev.mulberry.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mulberry.client.model.Cancel;
 import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.engine.event.EventType;
@@ -15,6 +16,7 @@ import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -152,10 +154,51 @@ class DeadlineScenarioTest extends Scenario {
         assertThat(buyRepeatedly(1000)).isZero();
     }
 
-    private void postWithTimeout(long timeoutMillis) {
-        simulation.awaitOutcome(dealer.send(id -> Post.offer(id, getInstrument(), SimulatedClient.DEFAULT_PRICE, 900)
-                .withSuspendAfterSilence(Duration.ofMillis(timeoutMillis))));
+    /** The other nodes of the home elect a leader and accept a cancel, which reaches no other site. */
+    @ParameterizedTest
+    @CsvSource({"false, 200", "true, 2000"})
+    void heartbeatsOfADeposedLeaderAreNoContact(boolean isPaused, int timeoutMillis) {
+        long postingId = postWithTimeout(timeoutMillis);
+        SimulatedNode leader = awaitLeader("a");
+        String otherNames = simulation.getNodes("a").stream()
+                .filter(node -> node != leader)
+                .map(SimulatedNode::getName)
+                .collect(Collectors.joining(" "));
+        dropMessages(Links.around(otherNames));
+        Fault pause = isPaused ? leader.pause() : () -> {};
+        simulation.awaitAnswer(dealer.send(id -> new Cancel(id, getInstrument(), postingId)));
+        runForMillis(timeoutMillis / 2);
+
+        pause.heal();
+        runForMillis(timeoutMillis / 2 + 100);
+
+        assertThat(buyRepeatedly(1000)).isZero();
+    }
+
+    @Test
+    void idleHomeIsInContactAgainAfterAllItsNodesWerePaused() {
+        postWithTimeout(1000);
+        runForMillis(4000);
+        // A heartbeat that waited through the pause would change the round trip, which takes an entry.
+        Fault cut = dropMessages(Links.oneWay("b c", "a"));
+        runForMillis(50);
+        List<Fault> pauses =
+                simulation.getNodes("a").stream().map(SimulatedNode::pause).toList();
+        runForMillis(200);
+
+        pauses.forEach(Fault::heal);
+        cut.heal();
+        runForMillis(1500);
+
+        assertThat(listEvents("b", EventType.SUSPENDED)).isEmpty();
+    }
+
+    private long postWithTimeout(long timeoutMillis) {
+        TrackedRequest<Post> posting = simulation.awaitOutcome(
+                dealer.send(id -> Post.offer(id, getInstrument(), SimulatedClient.DEFAULT_PRICE, 900)
+                        .withSuspendAfterSilence(Duration.ofMillis(timeoutMillis))));
         runForMillis(300);
+        return posting.getRequest().requestId();
     }
 
     /** Returns once site b has queued an order for more than its share, and has sent its quota request. */
