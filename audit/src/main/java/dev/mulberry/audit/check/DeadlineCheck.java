@@ -6,11 +6,14 @@ import dev.mulberry.client.model.Order;
 import dev.mulberry.client.model.Post;
 import dev.mulberry.client.model.Request;
 import dev.mulberry.protocol.LogPosition;
+import dev.mulberry.protocol.Protocol;
 import dev.mulberry.protocol.TimeInForce;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -36,12 +39,15 @@ final class DeadlineCheck {
 
     private record LogIndex(int origin, long index) {}
 
+    private record ImportedLog(int site, int origin) {}
+
     private final ShardRecord shard;
     private final Findings findings;
     private final Map<Long, RequestTrace> tracesById;
     private final Map<LogIndex, HistoryEvent> eventsByIndex = new HashMap<>();
     private final Map<PostingId, HistoryEvent> startsByRequest = new HashMap<>();
     private final Map<Integer, HistoryEvent> lastImportsBySite = new HashMap<>();
+    private final Map<ImportedLog, NavigableMap<Long, HistoryEvent>> importsByLog = new HashMap<>();
     private final Map<Integer, Set<PostingId>> livePostingsByInstrument = new HashMap<>();
     private final Set<Integer> deepInstrumentIds = new HashSet<>();
     private final EventTimes times;
@@ -60,6 +66,9 @@ final class DeadlineCheck {
                             event.eventId().origin(),
                             LogPosition.getIndex(event.eventId().position())),
                     event);
+            if (event.type().equals("IMPORTED")) {
+                recordImport(event);
+            }
         }
         for (HistoryEvent event : shard.history()) {
             recordBookDepth(event);
@@ -114,6 +123,7 @@ final class DeadlineCheck {
             verifyDelay(
                     Rule.FILL_WITHIN_QUOTA_WAIT,
                     queued,
+                    times.getLatestNanos(queued),
                     fill,
                     order.quotaWaitMillis() + MAX_TIMER_DELAY_MILLIS + pacingMillis);
         }
@@ -134,17 +144,59 @@ final class DeadlineCheck {
         int timeoutMillis = findRequest(posted) instanceof Post post && post.suspendAfterSilenceMillis() > 0
                 ? post.suspendAfterSilenceMillis()
                 : posted.book().suspendAfterMillis();
-        if (firstMissing != null && timeoutMillis > 0) {
-            verifyDelay(Rule.FILL_WITHIN_SUSPENSION_TIMEOUT, firstMissing, fill, timeoutMillis + MAX_TRANSIT_MILLIS);
+        if (firstMissing == null || timeoutMillis <= 0) {
+            return;
+        }
+        long loggedNanos = findLatestLoggedNanos(firstMissing);
+        long maxDelayMillis = timeoutMillis + MAX_TRANSIT_MILLIS;
+        if (isWithin(loggedNanos, fill, maxDelayMillis)
+                && !isWithin(times.getLatestNanos(firstMissing), fill, maxDelayMillis)) {
+            // The fill is late unless the home took long to log the event, which the record does not show.
+            findings.recordWaiver(Rule.FILL_WITHIN_SUSPENSION_TIMEOUT);
+        } else {
+            verifyDelay(Rule.FILL_WITHIN_SUSPENSION_TIMEOUT, firstMissing, loggedNanos, fill, maxDelayMillis);
         }
     }
 
-    private void verifyDelay(Rule rule, HistoryEvent start, HistoryEvent fill, long maxDelayMillis) {
+    /**
+     * Returns the time by which the origin had logged {@code event}, as a report or another site's import proves. The
+     * event's wall time is no upper bound: it is read when the entry is proposed, before the entry commits and applies.
+     */
+    private long findLatestLoggedNanos(HistoryEvent event) {
+        long latestNanos = times.getFirstReceiptNanos(event);
+        for (int site = 0; site < Protocol.MAX_SITE_COUNT; site++) {
+            Map.Entry<Long, HistoryEvent> firstImport = getImportsByIndex(
+                            site, event.eventId().origin())
+                    .ceilingEntry(LogPosition.getIndex(event.eventId().position()));
+            if (firstImport != null) {
+                latestNanos = Math.min(latestNanos, times.getLatestNanos(firstImport.getValue()));
+            }
+        }
+        return latestNanos;
+    }
+
+    private void recordImport(HistoryEvent imported) {
+        int site = imported.eventId().origin();
+        for (int origin = 0; origin < Protocol.MAX_SITE_COUNT; origin++) {
+            if (origin != site) {
+                getImportsByIndex(site, origin).putIfAbsent(imported.book().getImportedIndex(origin), imported);
+            }
+        }
+    }
+
+    private NavigableMap<Long, HistoryEvent> getImportsByIndex(int site, int origin) {
+        return importsByLog.computeIfAbsent(new ImportedLog(site, origin), _ -> new TreeMap<>());
+    }
+
+    private void verifyDelay(Rule rule, HistoryEvent start, long startNanos, HistoryEvent fill, long maxDelayMillis) {
         findings.verifyRule(
                 rule,
-                times.getEarliestNanos(fill) - times.getLatestNanos(start)
-                        <= TimeUnit.MILLISECONDS.toNanos(maxDelayMillis),
+                isWithin(startNanos, fill, maxDelayMillis),
                 () -> fill + " is more than " + maxDelayMillis + " ms after " + start);
+    }
+
+    private boolean isWithin(long startNanos, HistoryEvent fill, long maxDelayMillis) {
+        return times.getEarliestNanos(fill) - startNanos <= TimeUnit.MILLISECONDS.toNanos(maxDelayMillis);
     }
 
     /** Returns null for a request of the FIX gateway, which has no trace but can share its id with one. */

@@ -48,6 +48,15 @@ final class EventTimes {
         }
     }
 
+    /**
+     * Returns when the recorder first received a report of {@code event} or of a later event in its log, or
+     * {@code Long.MAX_VALUE} if it received none.
+     */
+    long getFirstReceiptNanos(HistoryEvent event) {
+        Log log = logsByOrigin.get(event.eventId().origin());
+        return log.latestNanos[log.findIndex(event.eventId())];
+    }
+
     long getEarliestNanos(HistoryEvent event) {
         Log log = logsByOrigin.get(event.eventId().origin());
         return Math.max(
@@ -55,9 +64,7 @@ final class EventTimes {
     }
 
     long getLatestNanos(HistoryEvent event) {
-        Log log = logsByOrigin.get(event.eventId().origin());
-        return Math.min(
-                log.latestNanos[log.findIndex(event.eventId())], event.wallNanos() + HistoryCheck.CLOCK_BOUND_NANOS);
+        return Math.min(getFirstReceiptNanos(event), event.wallNanos() + HistoryCheck.CLOCK_BOUND_NANOS);
     }
 
     private void addReport(RequestTrace trace, Received received) {

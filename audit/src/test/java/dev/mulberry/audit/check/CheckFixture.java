@@ -146,6 +146,8 @@ abstract class CheckFixture {
     final void fillWithoutLastEventOfHome(int delaySeconds) {
         Post post = addImportedPostingWithSuspensionTimeout();
         builder.addSiteEvent(SITE_A, "IMPORTED", List.of());
+        // The import at site c proves that the home has logged the event.
+        builder.addSiteEvent(SITE_C, "IMPORTED", List.of());
         builder.nowNanos += TimeUnit.SECONDS.toNanos(delaySeconds);
         builder.addFill(SITE_B, builder.sendOrder(SITE_B, 5), post);
     }
