@@ -58,6 +58,9 @@ public final class AuditCommand implements Callable<Integer> {
     /** The rules of quota need 5 s of healthy links, which random faults seldom leave. */
     private static final Duration FAULT_FREE_DURATION = Duration.ofSeconds(10);
 
+    /** On a busy host, the main load alone can keep the round trips above what those rules allow. */
+    private static final Duration LIGHT_LOAD_DURATION = Duration.ofSeconds(20);
+
     private enum Site {
         A(0),
         B(1),
@@ -311,6 +314,9 @@ public final class AuditCommand implements Callable<Integer> {
     private void startLoad(AuditRun run, int fixSite, Path directory) throws IOException, InterruptedException {
         Duration duration = FAULT_FREE_DURATION.plusSeconds(durationSeconds);
         AccountDefinition trader = run.getRecorder().connectAccounts(accountCount);
+        run.getRecorder().startReserveLoad(LIGHT_LOAD_DURATION.plus(duration));
+        LOG.info("Sending a light load for {} s", LIGHT_LOAD_DURATION.toSeconds());
+        Thread.sleep(LIGHT_LOAD_DURATION);
         if (features.contains(Feature.FIX)) {
             run.startFixLoad(fixSite, directory, getClassPath(clientRelease), trader, duration);
         }
@@ -331,8 +337,10 @@ public final class AuditCommand implements Callable<Integer> {
             run.startExports(directory, duration);
         }
         if (features.contains(Feature.SENDERS)) {
-            run.getRecorder()
-                    .startSenders(duration, /* usesExpiry= */ previousRelease == null && clientRelease == null);
+            run.getRecorder().startSenders(duration);
+            if (previousRelease == null) {
+                run.getRecorder().enableExpiry();
+            }
         }
         if (features.contains(Feature.CONTROLS)) {
             run.getRecorder().startControlLoad(duration);

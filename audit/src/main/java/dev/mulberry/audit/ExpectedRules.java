@@ -2,6 +2,7 @@ package dev.mulberry.audit;
 
 import dev.mulberry.audit.check.Rule;
 import dev.mulberry.audit.record.Incidents;
+import dev.mulberry.audit.recorder.Recorder;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Set;
@@ -17,7 +18,10 @@ final class ExpectedRules {
 
     private ExpectedRules() {}
 
-    /** Returns all rules but those of another feature, or of an incident that the run did not have. */
+    /**
+     * Returns all rules but those of another feature, of an incident that the run did not have, or of a request that
+     * its client library cannot send.
+     */
     static Set<Rule> selectRules(Set<Feature> features, Incidents incidents) {
         Set<Rule> rules = EnumSet.allOf(Rule.class);
         Arrays.stream(Feature.values())
@@ -31,6 +35,9 @@ final class ExpectedRules {
         }
         if (incidents.isolations().isEmpty()) {
             rules.remove(Rule.CONFIRMATION_NEEDS_SECOND_SITE);
+        }
+        if (!Recorder.hasExpirySupport()) {
+            rules.remove(Rule.POSTING_STARTS_BEFORE_EXPIRY);
         }
         return rules;
     }

@@ -44,6 +44,7 @@ record SiteUpgrader(LocalCluster cluster, Recorder recorder) {
             }
         }
         waitUntil("every node has rules_version " + EntryWriter.MAX_RULES_VERSION, this::hasNewestRules);
+        recorder.enableExpiry();
     }
 
     private void upgradeSite(int site) throws IOException, InterruptedException {

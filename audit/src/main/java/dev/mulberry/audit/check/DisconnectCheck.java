@@ -44,8 +44,10 @@ record DisconnectCheck(
         findReport(posting, Set.of(ReportType.CANCEL_PENDING, ReportType.CANCELLED))
                 .filter(cancel ->
                         cancel.isUnsolicited() && cancel.report().eventId().origin() == site)
-                .filter(cancel -> !massCancels.mayBeEndedByOperator(new PostingId(
-                        cancel.report().accountId(), cancel.report().targetRequestId())))
+                .filter(cancel -> !massCancels.mayBeEndedByOperator(
+                        new PostingId(
+                                cancel.report().accountId(), cancel.report().targetRequestId()),
+                        cancel.report().timestamp()))
                 .ifPresent(cancel -> findings.verifyRule(
                         Rule.CONNECTION_KEEPS_POSTINGS,
                         cancel.wallNanos() >= firstDisconnect.wallNanos(),

@@ -25,6 +25,9 @@ final class MassCancelModel {
     /** Under rules version 5 a mass cancel spares what is stamped later than this after its acceptance. */
     private static final long MAX_RULES_5_LEAD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** A site can log another's cancel ahead of its cause, and their clocks can differ. */
+    private static final long MAX_CANCEL_LEAD_NANOS = 2 * HistoryCheck.CLOCK_BOUND_NANOS;
+
     record Scope(int accountId, int instrumentId) {}
 
     /** One mass cancel, with its events in the order of the history. */
@@ -102,10 +105,13 @@ final class MassCancelModel {
                         < event.book().getWithdrawalLimit(start.eventId().origin()));
     }
 
-    boolean mayBeEndedByOperator(PostingId posting) {
+    /** Returns whether a close or disable may have caused a cancel event of {@code posting} at {@code timestamp}. */
+    boolean mayBeEndedByOperator(PostingId posting, long timestamp) {
         return findStart(posting).stream()
-                .anyMatch(start ->
-                        findMassCancels(start).anyMatch(massCancel -> massCancel.id < 0 && mayEnd(massCancel, start)));
+                .anyMatch(start -> findMassCancels(start)
+                        .filter(massCancel -> massCancel.id < 0 && mayEnd(massCancel, start))
+                        .anyMatch(massCancel -> massCancel.hasRules5Copy()
+                                || massCancel.copies.getFirst().timestamp() <= timestamp + MAX_CANCEL_LEAD_NANOS));
     }
 
     boolean hasCopy(Scope scope, long id) {

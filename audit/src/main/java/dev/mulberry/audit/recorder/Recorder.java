@@ -22,6 +22,7 @@ import dev.mulberry.server.config.ClusterConfiguration;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +76,7 @@ public final class Recorder implements AutoCloseable {
     private final List<RecordingSession> routedTraders = new ArrayList<>();
     private final List<RecordingSession> dealers = new ArrayList<>();
     private final List<RecordingSession> featureSessions = new ArrayList<>();
+    private final List<RecordingSession> senderSessions = new ArrayList<>();
     private final List<SessionOptions> dealerOptions = new ArrayList<>();
     private final Map<Integer, List<Future<HistoryRead>>> earlyReadsByShard = new HashMap<>();
     private final Incidents incidents = new Incidents();
@@ -205,11 +207,7 @@ public final class Recorder implements AutoCloseable {
     /** Adds a dealer and a trader whose connections stall. Each has a second session, so that reports keep arriving. */
     public void startStalledSessions(double requestsPerSecond, Duration duration) {
         for (AccountRole role : List.of(AccountRole.DEALER, AccountRole.TRADER)) {
-            AccountDefinition account =
-                    new AccountDefinition(namePrefix + "stalled-" + role.value(), role, Secrets.generateSecret());
-            new Administration(getOperatorSession(0))
-                    .loadAccounts(List.of(account))
-                    .join();
+            AccountDefinition account = loadAccount("stalled-" + role.value(), role);
             SessionOptions options = IsolatedMarket.createOptions(account);
             RequestGenerator generator = new RequestGenerator(role, listInstruments(0), random.split());
             StallingProxy proxy = new StallingProxy(executor);
@@ -237,15 +235,11 @@ public final class Recorder implements AutoCloseable {
      * Adds two dealers who send many mass cancels for two instruments. One has more sessions than the eight senders
      * that a scope always remembers.
      */
-    public void startSenders(Duration duration, boolean usesExpiry) {
+    public void startSenders(Duration duration) {
         List<Instrument> instruments = listInstruments(0);
         List<Instrument> tradedInstruments = List.of(instruments.getFirst(), instruments.get(2));
         for (int sessionCount : SENDER_SESSION_COUNTS) {
-            AccountDefinition account = new AccountDefinition(
-                    namePrefix + "senders-" + sessionCount, AccountRole.DEALER, Secrets.generateSecret());
-            new Administration(getOperatorSession(0))
-                    .loadAccounts(List.of(account))
-                    .join();
+            AccountDefinition account = loadAccount("senders-" + sessionCount, AccountRole.DEALER);
             RequestGenerator generator = new RequestGenerator(AccountRole.DEALER, tradedInstruments, random.split());
             generator.enableFrequentMassCancels();
             List<RecordingSession> sessions = Stream.generate(
@@ -259,12 +253,52 @@ public final class Recorder implements AutoCloseable {
             }
             for (RecordingSession session : sessions) {
                 session.enableFrequentMoves();
-                if (usesExpiry) {
-                    session.enableExpiry(incidents.expiryWallNanosById());
-                }
                 session.startLoad(SENDER_REQUESTS_PER_SECOND / sessionCount, duration);
             }
+            senderSessions.addAll(sessions);
         }
+    }
+
+    /** Returns whether the client library can give a request an expiry, which it can from release 0.7.0. */
+    public static boolean hasExpirySupport() {
+        return Arrays.stream(Session.class.getMethods())
+                .anyMatch(method -> method.getName().equals("sendWithAge"));
+    }
+
+    /** Gives the later postings of {@link #startSenders} an expiry. Every site must have rules version 6 or later. */
+    public void enableExpiry() {
+        if (hasExpirySupport()) {
+            senderSessions.forEach(session -> session.enableExpiry(incidents.expiryWallNanosById()));
+        }
+    }
+
+    /** Trades rare instruments of the hottest shard, whose frequent events show that its links are healthy. */
+    public void startReserveLoad(Duration duration) {
+        List<Instrument> instruments = listInstruments(0);
+        ReserveRequests requests = new ReserveRequests(instruments.reversed().stream()
+                .filter(instrument ->
+                        instrument.shard() == instruments.getFirst().shard())
+                .limit(ReserveRequests.INSTRUMENT_COUNT)
+                .toList());
+        int site = random.nextInt(Protocol.MAX_SITE_COUNT);
+        RecordingSession dealer = connectReserveSession(AccountRole.DEALER, site, requests::drawDealerRequest);
+        RecordingSession trader =
+                connectReserveSession(AccountRole.TRADER, (site + 1) % Protocol.MAX_SITE_COUNT, requests::drawOrder);
+        dealer.startLoad(ReserveRequests.DEALER_REQUESTS_PER_SECOND, duration);
+        trader.startLoad(ReserveRequests.ORDERS_PER_SECOND, duration);
+    }
+
+    private RecordingSession connectReserveSession(AccountRole role, int site, RequestSource source) {
+        AccountDefinition account = loadAccount("reserve-" + role.value(), role);
+        RecordingSession session = addSession(featureSessions, IsolatedMarket.createOptions(account), null, source);
+        session.connectToSite(site).join();
+        return session;
+    }
+
+    private AccountDefinition loadAccount(String nameSuffix, AccountRole role) {
+        AccountDefinition account = new AccountDefinition(namePrefix + nameSuffix, role, Secrets.generateSecret());
+        new Administration(getOperatorSession(0)).loadAccounts(List.of(account)).join();
+        return account;
     }
 
     public void startCloseCycle(Duration duration) {
@@ -386,7 +420,7 @@ public final class Recorder implements AutoCloseable {
             List<RecordingSession> sessions,
             SessionOptions options,
             @Nullable LeaderRoute route,
-            RequestGenerator generator) {
+            RequestSource generator) {
         MulberryClient client = tradingClients.get(sessions.size() % CLIENT_THREAD_COUNT);
         sessions.add(
                 new RecordingSession(client, cluster::getClientAddresses, options, route, generator, random.split()));

@@ -93,7 +93,7 @@ final class RecordingSession implements SessionListener {
     private final IntFunction<List<InetSocketAddress>> addressesBySite;
     private final SessionOptions options;
     private final @Nullable LeaderRoute route;
-    private final RequestGenerator generator;
+    private final RequestSource generator;
     private final RandomGenerator random;
     private final List<List<Observation>> observationsByShard = Stream.<List<Observation>>generate(ArrayList::new)
             .limit(Protocol.MAX_SHARD_COUNT)
@@ -106,7 +106,7 @@ final class RecordingSession implements SessionListener {
     private final Set<Request> retriableSweeps = new HashSet<>();
 
     private @Nullable Session session;
-    private @Nullable Map<Long, Long> expiryWallNanosById;
+    private volatile @Nullable Map<Long, Long> expiryWallNanosById;
     private int movePercent = 3;
     private int site;
     private int disconnectedSeconds;
@@ -122,7 +122,7 @@ final class RecordingSession implements SessionListener {
             IntFunction<List<InetSocketAddress>> addressesBySite,
             SessionOptions options,
             @Nullable LeaderRoute route,
-            RequestGenerator generator,
+            RequestSource generator,
             RandomGenerator random) {
         this.client = client;
         this.addressesBySite = addressesBySite;
@@ -146,10 +146,7 @@ final class RecordingSession implements SessionListener {
         movePercent = 14;
     }
 
-    /**
-     * Sends each posting with little of its request timeout left, and records its end. Call it before
-     * {@link #startLoad}.
-     */
+    /** From now on, sends each posting with little of its request timeout left, and records its end. Thread-safe. */
     void enableExpiry(Map<Long, Long> expiryWallNanosById) {
         this.expiryWallNanosById = expiryWallNanosById;
     }

@@ -23,8 +23,9 @@ import java.util.random.RandomGenerator;
  * an accounting error becomes an oversell. Thread-safe: a dealer's sessions at different sites share one generator, and
  * so amend and cancel each other's postings, even before those arrive.
  */
-final class RequestGenerator {
+final class RequestGenerator implements RequestSource {
     static final int ORDERS_PER_DEALER_REQUEST = 25;
+    static final long MIN_PRICE = Prices.parse("99");
 
     /** Half of the mass cancels have an id below this, as if they came from a process that counts its ids. */
     private static final long COUNTER_ID_LIMIT = 1L << 36;
@@ -32,7 +33,6 @@ final class RequestGenerator {
     private static final int HOT_INSTRUMENT_PERCENT = 30;
     private static final int MAX_TARGET_COUNT = 256;
     private static final int PRICE_LEVEL_COUNT = 4;
-    private static final long MIN_PRICE = Prices.parse("99");
     private static final long PRICE_STEP = Prices.parse("0.25");
     private static final long SWEEP_QUANTITY = 1_000_000_000;
 
@@ -84,7 +84,8 @@ final class RequestGenerator {
     }
 
     /** Takes the id under the lock, so that the id of a cancel is above that of its target. */
-    synchronized Request drawRequest(LongSupplier requestIds) {
+    @Override
+    public synchronized Request drawRequest(LongSupplier requestIds) {
         Request request = drawRequest(requestIds.getAsLong());
         return hasClientReferences ? addClientReference(request) : request;
     }
