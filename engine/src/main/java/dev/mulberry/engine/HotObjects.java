@@ -33,6 +33,8 @@ final class HotObjects {
             prefetcher rows rows.requestAccountIds#4 rows.controls rows.postingLookups
             prefetcher.rows.bookLookups cells#8
             processor header entryHeader budget siteEvents scheduler scheduler.scopeEvictor
+            processor.siteSnapshots#stagedIndexes
+            controls
             processor.log ledger encoding sharedEvent sharedEvent.values#36 trailerWriter trailerWriter.buffer
             processor.intake request order orderDecoder optionsDecoder rules orders orders.allowanceQueues#orderCount
             processor.handlers workSignal closes maintenance earlyCancels
