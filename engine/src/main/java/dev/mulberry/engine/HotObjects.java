@@ -43,7 +43,7 @@ final class HotObjects {
             processor.orderProcessor.reviewer#unfinishedBooks unfinishedBooks#head
             processor.orderProcessor.claims deferredSupplies#nextDueNanos
             processor.orderProcessor.reserveAllocator blockDetector blockScan forecast orderSizes
-            processor.orderProcessor.executor search pacer protection reductions blockMatcher
+            processor.orderProcessor.executor search pacer protection blockMatcher blockMatcher.reductions
             processor.orderProcessor.executor allowanceGate#allowances allowancePriority#queues
             processor.orderProcessor.executor.matcher evidence suspensions
             """;
