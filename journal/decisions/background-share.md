@@ -95,6 +95,7 @@ scans as before; a new receiver filters, queues and deduplicates what 0.6.0 send
 
 **Scans.** Pacing the empty entries is not enough, because at the peak every order's entry would carry 2,304 rows of the scan. The entry's header therefore has a flag
 that defers scans. The entry of a mass cancel is proposed before its sweep is due, so a short sweep costs no credit and no time.
+Pacing the scan after a fence was a mistake, because [every order pays until it ends](../bugs/matching/orders-overload-a-shard-during-the-scan-after-a-fence.md).
 
 `PendingCancelBacklogTest` with `-Dbacklog.cancelCount=1000000` cuts site c off for ten virtual minutes, in which 1,000,000 postings of one shard are cancelled. Each
 site takes 1,000 orders/s and serves an endless replay. A command or imported event costs 2 µs, and an engine row a twelfth of that.

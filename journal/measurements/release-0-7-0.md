@@ -36,6 +36,7 @@ Site b was cut off from 5 s to 65 s of 90 s. The first row is from another VM.
 **Both are regressions, and neither is traced.** Release 0.6.0 was back at a one-second p99 of about 20 ms six seconds after the heal. This one stayed at 45 to 176 until the end, and 92% of its slow fills
 waited for a computing leader. One suspect is the [background share](../decisions/background-share.md): it replaced a controller on commit latency, and does not count the followers' work, which the shard loops take over when the
 apply threads have no idle time. Virtual time reclaims 0.68, so the lower share probably comes from pacing under load and not from the policy. We measured a heal at the peak only after the changes had ended; that was too late.
+Both were [traced later](heal-at-the-peak.md), to other causes.
 
 ## The size of the log
 
