@@ -14,7 +14,7 @@ A stop at the limit of unapplied events counts as a wait.
 | Option, in virtual time | Result |
 |---|---|
 | The price of all replicas at any load | Rejected on paper: an idle site's apply threads have the time, and its share would import a third as much |
-| **The price follows the pressure** | A busy site imports a backlog of 20,000 events/s at about 1.7 times its speed instead of 3. An idle one is unchanged |
+| **The price follows the pressure** | A busy site imports a backlog of 20,000 events/s at about 1.7 times its speed instead of 3. One under 70% busy is unchanged |
 | Charge the events that the third site's events depend on | Removed. Without it the speed of a busy site beside an idle one already followed its share |
 | **A stop at the unapplied limit is a wait** | An idle site runs 0.2 s ahead of one that cannot apply its imports, instead of 1.35 s |
 | Let local orders suspend the guaranteed 1.1 | Not built: no refusal was left to trace to it, and it would lengthen the bound on the drain |
