@@ -9,7 +9,6 @@ import dev.mulberry.node.runtime.Topology;
 import dev.mulberry.storage.wal.WalAppender;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.LongAdder;
 
 /**
  * The order of work in one iteration over a loop's replicas. Each stage runs over all replicas that are ready for it,
@@ -33,8 +32,6 @@ final class Pipeline {
     private final LoopContext loop;
     private final ApplyScheduler applyScheduler;
     private final Pacer pacer;
-    private final LongAdder roundCounter;
-    private final CommitRounds rounds;
     private long unpublishedMask;
     private long publishDeadlineNanos = Loop.NO_DEADLINE;
 
@@ -52,9 +49,6 @@ final class Pipeline {
         this.replicas = replicas;
         this.loop = loop;
         applyScheduler = new ApplyScheduler(replicas, this::onEntriesApplied, this::getNowNanos);
-        roundCounter = node.getCounters().getCounter("commit_rounds");
-        rounds = new CommitRounds(
-                loop::getLogSchedule, node.getSettings().scaleSize(CommitRounds.MIN_BYTES_PER_MILLISECOND, 1));
     }
 
     /** Runs the stages, and returns the time of the next iteration. */
@@ -63,16 +57,12 @@ final class Pipeline {
         stageStartNanos = nowNanos;
 
         // A saturated loop thus proposes once per pass, and its entries grow until it keeps up.
-        boolean mayPropose = nowNanos >= getEarliestProposalNanos() && !applyScheduler.hasUnfinishedPass();
-        if (mayPropose) {
+        if (nowNanos >= pacer.getNextBatchNanos() && !applyScheduler.hasUnfinishedPass()) {
             proposeEntries(nowNanos);
         }
         endStage(Stage.PROPOSE);
 
         replicateEntries(nowNanos);
-        if (rounds.advanceState(mayPropose, appender.getAppendedPosition() > appender.getDurablePosition(), nowNanos)) {
-            roundCounter.increment();
-        }
         appender.flush();
         loop.getTransport().flush();
         endStage(Stage.REPLICATE);
@@ -91,9 +81,7 @@ final class Pipeline {
         long deadlineNanos = applyScheduler.hasScheduledEntries() ? nowNanos : publishDeadlineNanos;
         endStage(Stage.APPLY);
 
-        long proposalNanos =
-                Math.max(getEarliestProposalNanos(), rounds.isRoundDue() ? 0 : findEarliest(proposalDeadlinesNanos));
-        deadlineNanos = Math.min(deadlineNanos, rounds.prepareWait());
+        long proposalNanos = Math.max(pacer.getNextBatchNanos(), findEarliest(proposalDeadlinesNanos));
         return Math.min(deadlineNanos, Math.min(proposalNanos, findEarliest(replicationDeadlinesNanos)));
     }
 
@@ -127,11 +115,9 @@ final class Pipeline {
     void recordCommitWait(long durationNanos) {
         loop.recordDuration(Stage.COMMIT_WAIT, durationNanos);
         pacer.recordRoundTrip(durationNanos);
-        rounds.onEntryAnswered(getNowNanos() - durationNanos);
     }
 
     void onDurable(long position) {
-        rounds.onWriteCompleted(position, getNowNanos());
         for (int index = 0; index < replicas.size(); index++) {
             // A replica with input may have persisted a vote since it last replicated.
             if (awaitsDurability[index] || replicationDeadlinesNanos[index] == 0) {
@@ -139,10 +125,6 @@ final class Pipeline {
                 requestReplication(index);
             }
         }
-    }
-
-    private long getEarliestProposalNanos() {
-        return Math.max(pacer.getNextBatchNanos(), rounds.getProposalNanos());
     }
 
     private void proposeEntries(long nowNanos) {
@@ -155,7 +137,6 @@ final class Pipeline {
         if (hasProposed) {
             hasProposed = false;
             pacer.recordBatch(nowNanos);
-            rounds.onEntriesProposed(nowNanos);
         }
     }
 

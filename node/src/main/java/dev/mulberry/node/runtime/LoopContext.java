@@ -3,7 +3,6 @@ package dev.mulberry.node.runtime;
 import dev.mulberry.clock.TimeSource;
 import dev.mulberry.storage.BackgroundExecutor;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /** What the runtime provides to one {@link Loop}. Only {@link #wake} may be called from another thread. */
 public interface LoopContext {
@@ -30,11 +29,6 @@ public interface LoopContext {
     ApplyExecutor getApplyExecutor();
 
     RandomGenerator getRandom();
-
-    /** Returns null unless this loop controls the writes of the node's log. */
-    default @Nullable LogSchedule getLogSchedule() {
-        return null;
-    }
 
     /** Adds a sample to the histogram of {@code stage}. */
     default void recordDuration(Stage stage, long durationNanos) {}

@@ -3,7 +3,6 @@ package dev.mulberry.server.loop;
 import dev.mulberry.clock.TimeSource;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.ApplyExecutor;
-import dev.mulberry.node.runtime.LogSchedule;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.LoopRole;
@@ -94,9 +93,6 @@ public final class LoopThread implements LoopContext, Transport {
     /** When this iteration received its first input, or 0 while the thread waits. */
     private long busySinceNanos;
 
-    /** Whether the next iteration only continues the work of the last, during a write of the log. */
-    private boolean inputDeferred;
-
     private volatile boolean wakeRequested;
     private volatile boolean running = true;
 
@@ -164,11 +160,6 @@ public final class LoopThread implements LoopContext, Transport {
     @Override
     public RandomGenerator getRandom() {
         return random;
-    }
-
-    @Override
-    public @Nullable LogSchedule getLogSchedule() {
-        return group.getLoopCounts().shardLoopCount() == 1 ? ringWriter : null;
     }
 
     public SenderThread getSender() {
@@ -395,9 +386,7 @@ public final class LoopThread implements LoopContext, Transport {
     /** Returns how long the next iteration may wait. */
     private long runIteration(long waitNanos) {
         long waitStartNanos = timeSource.getMonotonicNanos();
-        if (!inputDeferred) {
-            eventLoop.run(waitNanos);
-        }
+        eventLoop.run(waitNanos);
         if (ringWriter != null) {
             // This wakes the loops of a durable batch, so it precedes the reset of this loop's flag.
             ringWriter.pollCompletion();
@@ -406,9 +395,7 @@ public final class LoopThread implements LoopContext, Transport {
         if (!beginInput()) {
             return NO_WAIT;
         }
-        if (!inputDeferred) {
-            inbox.deliverBatch(timeSource);
-        }
+        inbox.deliverBatch(timeSource);
         for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
             task.run();
         }
@@ -443,18 +430,6 @@ public final class LoopThread implements LoopContext, Transport {
                 nowNanos = timeSource.getMonotonicNanos();
                 tracer.recordIteration(sleepNanos, nowNanos, nowNanos);
             }
-        }
-        long deferralNanos = ringWriter == null ? 0 : ringWriter.takeInputDeferralNanos(nowNanos);
-        inputDeferred = false;
-        if (ringWriter != null && deferralNanos > 0) {
-            if (deadlineNanos <= nowNanos) {
-                inputDeferred = !ringWriter.awaitCompletion(0);
-            } else {
-                ringWriter.awaitCompletion(deferralNanos);
-                nowNanos = timeSource.getMonotonicNanos();
-                tracer.recordIteration(deferralNanos, nowNanos, nowNanos);
-            }
-            return NO_WAIT;
         }
         return deadlineNanos <= nowNanos || !inbox.isEmpty()
                 ? NO_WAIT

@@ -1,6 +1,5 @@
 package dev.mulberry.server.loop;
 
-import dev.mulberry.node.runtime.LogSchedule;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.server.os.DsyncFile;
 import dev.mulberry.server.os.IoUring;
@@ -34,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * thread also opens every file of the pool, so the loop starts the other segments itself. Methods are called on the
  * loop unless they say otherwise.
  */
-final class RingLogWriter implements LogSchedule, Closeable {
+final class RingLogWriter implements Closeable {
     /** Between the starts of two batches. A batch after a longer pause starts at once. */
     static final long MIN_INTERVAL_NANOS = 400_000;
 
@@ -66,9 +65,6 @@ final class RingLogWriter implements LogSchedule, Closeable {
     private @Nullable DsyncFile file;
     private long batchStartNanos;
     private long retryNanos;
-    private long holdEndNanos;
-    private long inputDeferralEndNanos;
-    private boolean writeRequested;
     private volatile State state = State.IDLE;
 
     /** Call before {@code loop} starts. Throws if the system has no io_uring. */
@@ -136,42 +132,7 @@ final class RingLogWriter implements LogSchedule, Closeable {
         if (state != State.IDLE || !log.hasPendingRecords()) {
             return Loop.NO_DEADLINE;
         }
-        return writeRequested ? 0 : Math.max(holdEndNanos, batchStartNanos + MIN_INTERVAL_NANOS);
-    }
-
-    @Override
-    public void holdWrites(long untilNanos) {
-        holdEndNanos = untilNanos;
-        writeRequested = false;
-    }
-
-    @Override
-    public void requestWrite() {
-        writeRequested = true;
-    }
-
-    @Override
-    public void deferInput(long untilNanos) {
-        inputDeferralEndNanos = untilNanos;
-    }
-
-    /**
-     * Ends the last {@link #deferInput}. Returns how long the loop may wait in {@link #awaitCompletion}, which may be
-     * 0.
-     */
-    long takeInputDeferralNanos(long nowNanos) {
-        long deferralNanos = state == State.SUBMITTED ? Math.max(0, inputDeferralEndNanos - nowNanos) : 0;
-        inputDeferralEndNanos = 0;
-        return deferralNanos;
-    }
-
-    /**
-     * Returns whether the write has completed. The kernel posts that only in a system call, so a timeout of 0 is useful
-     * too.
-     */
-    boolean awaitCompletion(long timeoutNanos) {
-        ring.awaitCompletion(timeoutNanos);
-        return ring.hasCompletion();
+        return batchStartNanos + MIN_INTERVAL_NANOS;
     }
 
     void submitDueBatch() {
@@ -187,7 +148,6 @@ final class RingLogWriter implements LogSchedule, Closeable {
             return;
         }
         batchStartNanos = nowNanos;
-        writeRequested = false;
         if (!log.canExportBatch() || log.getBatchBytes() > BUFFER_BYTES) {
             state = State.DELEGATED;
             writer.wakeThread();

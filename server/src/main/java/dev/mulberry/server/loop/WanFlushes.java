@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
 final class WanFlushes {
     static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
-    /** The shards ship at multiples of the tick, in the next commit round. */
+    /** The shards ship at multiples of the tick, in their next proposal stage. */
     static final long PHASE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private static final double MIN_LOAD_PRESSURE = 0.5;

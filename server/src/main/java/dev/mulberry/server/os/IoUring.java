@@ -6,8 +6,6 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import org.agrona.BufferUtil;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -49,16 +47,6 @@ public final class IoUring implements WriteQueue, Closeable {
     private static final int CQE_BYTES = 16;
     private static final int CQE_RESULT = 8;
 
-    // The layout of the arguments of ppoll: a struct pollfd and a struct timespec.
-    private static final int POLL_ARGUMENT_BYTES = 24;
-    private static final int POLL_EVENTS = 4;
-    private static final int POLL_SECONDS = 8;
-    private static final int POLL_NANOS = 16;
-    private static final short POLLIN = 1;
-
-    private final LibcFunction pollFunction = new LibcFunction("ppoll", "waiting for an io_uring");
-    private final UnsafeBuffer pollArguments =
-            new UnsafeBuffer(BufferUtil.allocateDirectAligned(POLL_ARGUMENT_BYTES, Long.BYTES));
     private final LibcFunction enterFunction = new LibcFunction("syscall", "io_uring_enter");
     private final UnsafeBuffer rings = new UnsafeBuffer();
     private final UnsafeBuffer submissionEntry = new UnsafeBuffer();
@@ -141,20 +129,6 @@ public final class IoUring implements WriteQueue, Closeable {
         int result = rings.getInt(completionEntriesOffset + index * CQE_BYTES + CQE_RESULT);
         rings.putIntRelease(completionHeadOffset, ++completionCount);
         return result;
-    }
-
-    /**
-     * Blocks the submitting thread until {@link #hasCompletion} holds, {@code timeoutNanos} have passed, or a signal
-     * arrives.
-     */
-    public void awaitCompletion(long timeoutNanos) {
-        long seconds = TimeUnit.NANOSECONDS.toSeconds(timeoutNanos);
-        pollArguments.putInt(0, descriptor);
-        pollArguments.putShort(POLL_EVENTS, POLLIN);
-        pollArguments.putLong(POLL_SECONDS, seconds);
-        pollArguments.putLong(POLL_NANOS, timeoutNanos - TimeUnit.SECONDS.toNanos(seconds));
-        long address = pollArguments.addressOffset();
-        pollFunction.tryCallLong(address, 1, address + POLL_SECONDS, 0, 0, 0);
     }
 
     /** Sets the CPUs of new kernel workers, which take the writes that would block. Call on the submitting thread. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.mulberry.node.runtime.Counters;
-import dev.mulberry.node.runtime.LogSchedule;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.server.os.SystemTimeSource;
 import dev.mulberry.storage.file.LocalFileSystem;
@@ -23,13 +22,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
@@ -105,30 +101,6 @@ class RingLogWriterTest {
         assertThat(replayValues())
                 .containsSequence(IntStream.range(300, recordCount).boxed().toList())
                 .endsWith(recordCount - 1);
-    }
-
-    @Test
-    void holdDelaysEveryWriteButTheRequestedOne() throws Exception {
-        try (Fixture fixture = new Fixture(LARGE_LOG_BYTES, Sockets.createIoHandlerFactory(), directory::resolve, 1)) {
-            assumeTrue(fixture.usesRing);
-            fixture.commitRecord(0, 0, 100);
-            fixture.runOnSchedule(schedule -> schedule.holdWrites(Loop.NO_DEADLINE));
-            fixture.appendRecord(0, 1, 100);
-            assertThat(fixture.commits.tryAcquire(50, TimeUnit.MILLISECONDS)).isFalse();
-
-            fixture.runOnSchedule(schedule -> {
-                schedule.requestWrite();
-                schedule.deferInput(Loop.NO_DEADLINE);
-            });
-            fixture.commits.acquire();
-            fixture.appendRecord(0, 2, 100);
-            assertThat(fixture.commits.tryAcquire(50, TimeUnit.MILLISECONDS)).isFalse();
-
-            fixture.runOnSchedule(schedule -> schedule.holdWrites(0));
-            fixture.commits.acquire();
-        }
-
-        assertThat(replayValues()).containsExactly(0, 1, 2);
     }
 
     @Test
@@ -287,23 +259,10 @@ class RingLogWriterTest {
 
         Fixture(long logBytes, IoHandlerFactory ioHandlerFactory, Function<String, Path> pathResolver)
                 throws IOException {
-            this(logBytes, ioHandlerFactory, pathResolver, 2);
-        }
-
-        Fixture(
-                long logBytes,
-                IoHandlerFactory ioHandlerFactory,
-                Function<String, Path> pathResolver,
-                int shardLoopCount)
-                throws IOException {
             log = WriteAheadLog.open(new LocalFileSystem(directory), logBytes, (_, _, _, _) -> {});
             appenders = List.of(log.createAppender(commits::release), log.createAppender(commits::release));
             loops = new LoopGroup(
-                    /* nodeId= */ 0,
-                    new LoopCounts(shardLoopCount, 1),
-                    new SystemTimeSource(),
-                    ioHandlerFactory,
-                    failure::complete);
+                    /* nodeId= */ 0, new LoopCounts(2, 1), new SystemTimeSource(), ioHandlerFactory, failure::complete);
             writer = new LogWriter(log, new Counters(), failure::complete);
             usesRing = writer.useIoUring(loops.getThreads().getFirst(), pathResolver);
             writer.startThread();
@@ -320,13 +279,6 @@ class RingLogWriterTest {
                 appender.flush();
             });
             return position.get();
-        }
-
-        void runOnSchedule(Consumer<LogSchedule> action) {
-            LoopThread loop = loops.getThreads().getFirst();
-            CompletableFuture.runAsync(
-                            () -> action.accept(Objects.requireNonNull(loop.getLogSchedule())), loop::execute)
-                    .join();
         }
 
         void commitRecord(int loopIndex, int value, int length) throws Exception {

@@ -66,12 +66,8 @@ final class NodeProcess implements NodeRuntime {
                         .filter(site -> site != host.getSite())
                         .mapToObj(site -> List.of(InetSocketAddress.createUnresolved(NodeId.formatSiteName(site), 1)))
                         .toList()));
-        SimulatedLogWriter logWriter =
-                new SimulatedLogWriter(this, node.getWriteAheadLog(), host.getProvenance(), host.getClock());
-        node.getWriteAheadLog().setWriterWakeup(logWriter::wake);
-        if (config.settings().shardLoopCount() == 1) {
-            getLoops(LoopRole.SHARD).getFirst().attachLogWriter(logWriter);
-        }
+        node.getWriteAheadLog()
+                .setWriterWakeup(new SimulatedLogWriter(this, node.getWriteAheadLog(), host.getProvenance())::wake);
         loopsByRole.values().forEach(loops -> loops.forEach(SimulatedLoop::wake));
         if (cluster.getSettings().hasNtp()) {
             sampleNtpServer();
@@ -229,10 +225,6 @@ final class NodeProcess implements NodeRuntime {
     /** Runs node code at {@code timeNanos}, or after the pause, or never if the process has died. */
     void scheduleAt(long timeNanos, Runnable action) {
         scheduler.scheduleAt(timeNanos, () -> runAction(action));
-    }
-
-    void scheduleAfter(long delayNanos, Runnable action) {
-        scheduleAt(scheduler.getNowNanos() + delayNanos, action);
     }
 
     /** Runs {@code access} after the disk's latency. If it fails, the process exits, as the server does. */

@@ -3,7 +3,6 @@ package dev.mulberry.simulator.runtime;
 import dev.mulberry.clock.TimeSource;
 import dev.mulberry.node.runtime.Address;
 import dev.mulberry.node.runtime.ApplyExecutor;
-import dev.mulberry.node.runtime.LogSchedule;
 import dev.mulberry.node.runtime.Loop;
 import dev.mulberry.node.runtime.LoopContext;
 import dev.mulberry.node.runtime.Transport;
@@ -34,9 +33,7 @@ final class SimulatedLoop implements LoopContext, Transport {
     private final BackgroundExecutor archiveExecutor;
     private final ApplyExecutor applyExecutor;
     private @Nullable Loop loop;
-    private @Nullable SimulatedLogWriter logWriter;
     private boolean isWakePending;
-    private boolean isInputDeferred;
     private boolean isPaused;
     private long deadlineNanos = Loop.NO_DEADLINE;
     /** The time of the scheduled timer. A later deadline reuses it, which keeps the event queue short. */
@@ -97,11 +94,6 @@ final class SimulatedLoop implements LoopContext, Transport {
     }
 
     @Override
-    public @Nullable LogSchedule getLogSchedule() {
-        return logWriter;
-    }
-
-    @Override
     public double getNodeBusyShare() {
         return process.getBusyShare();
     }
@@ -122,19 +114,13 @@ final class SimulatedLoop implements LoopContext, Transport {
 
     void addInput(Runnable input) {
         inputs.add(input);
-        if (!isInputDeferred) {
-            wake();
-        }
+        wake();
     }
 
     /** Delays the next iteration by {@code costNanos}. */
     void spendTime(long costNanos) {
         busyUntilNanos = Math.max(busyUntilNanos, scheduler.getNowNanos()) + costNanos;
         busyPollCount = 0;
-    }
-
-    void attachLogWriter(SimulatedLogWriter newLogWriter) {
-        logWriter = newLogWriter;
     }
 
     Loop getLoop() {
@@ -158,12 +144,10 @@ final class SimulatedLoop implements LoopContext, Transport {
         if (isPaused) {
             return;
         }
-        isInputDeferred = false;
         for (int count = inputs.size(); count > 0; count--) {
             inputs.remove().run();
         }
         long monotonicDeadlineNanos = getLoop().poll();
-        long deferralEndNanos = logWriter == null ? 0 : logWriter.takeInputDeferralEndNanos();
         if (monotonicDeadlineNanos <= clock.getMonotonicNanos()) {
             if (++busyPollCount > MAX_BUSY_POLL_COUNT) {
                 throw new Violation(Address.formatAddress(address) + " polls continuously and never blocks");
@@ -172,10 +156,6 @@ final class SimulatedLoop implements LoopContext, Transport {
             return;
         }
         busyPollCount = 0;
-        if (deferralEndNanos > clock.getMonotonicNanos()) {
-            isInputDeferred = true;
-            monotonicDeadlineNanos = deferralEndNanos;
-        }
         long delayNanos = monotonicDeadlineNanos - clock.getMonotonicNanos();
         deadlineNanos = scheduler.getNowNanos() + Math.min(delayNanos, Loop.NO_DEADLINE - scheduler.getNowNanos());
         scheduleTimer();

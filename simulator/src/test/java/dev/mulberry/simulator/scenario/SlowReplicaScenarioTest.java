@@ -8,14 +8,13 @@ import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.SimulatedNode;
 import dev.mulberry.simulator.workload.SimulatedClient;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A site whose logs are continuously busy commits in rounds, and a round waits for no slow or failed node. */
-class CommitRoundsScenarioTest extends Scenario {
+/** A site whose logs are continuously busy commits without waiting for a slow or failed node. */
+class SlowReplicaScenarioTest extends Scenario {
     private static final Duration ORDER_INTERVAL = Duration.ofNanos(250_000);
 
     /**
@@ -42,22 +41,6 @@ class CommitRoundsScenarioTest extends Scenario {
         sendOrders(400);
     }
 
-    @Test
-    void roundsRunOnlyUnderLoad() {
-        List<Long> initialCounts = countRounds();
-        sendOrders(400);
-        runForMillis(10);
-        List<Long> loadedCounts = countRounds();
-        runForMillis(500);
-
-        assertThat(loadedCounts)
-                .zipSatisfy(
-                        initialCounts,
-                        (count, initialCount) ->
-                                assertThat(count - initialCount).isGreaterThan(40));
-        assertThat(countRounds()).isEqualTo(loadedCounts);
-    }
-
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void oneSlowDiskDelaysNoCommit(boolean isLeaderSlow) {
@@ -77,9 +60,7 @@ class CommitRoundsScenarioTest extends Scenario {
 
     private void removeDiskOutliers() {
         simulation.getNodes("a").forEach(node -> node.setDiskLatency(HEALTHY_DISK_LATENCY));
-        long initialCount = getCounter(leader.getName(), "commit_rounds");
         sendOrders(80);
-        assertThat(getCounter(leader.getName(), "commit_rounds")).isGreaterThan(initialCount);
     }
 
     private void assertCommitsKeepUp() {
@@ -96,11 +77,5 @@ class CommitRoundsScenarioTest extends Scenario {
             trader.buy(1);
             simulation.runFor(ORDER_INTERVAL);
         }
-    }
-
-    private List<Long> countRounds() {
-        return simulation.getNodes("a").stream()
-                .map(node -> getCounter(node.getName(), "commit_rounds"))
-                .toList();
     }
 }
