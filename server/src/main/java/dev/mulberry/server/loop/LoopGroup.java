@@ -71,14 +71,13 @@ public final class LoopGroup {
         }
     }
 
-    /** The gateway loops' CPUs are divided among the shard loops. A shard loop's own CPU has the least idle time. */
+    /** The gateway loops' CPUs are divided among the shard loops. A shard loop spins on its own CPU. */
     private List<List<Integer>> listApplyCpuSets(int loopIndex, List<Integer> loopCpus, List<Integer> backgroundCpus) {
         int shardLoopCount = loopCounts.shardLoopCount();
         List<List<Integer>> cpuSets = new ArrayList<>(List.of(backgroundCpus));
         for (int index = loopIndex + shardLoopCount; index < loopCpus.size(); index += shardLoopCount) {
             cpuSets.add(List.of(loopCpus.get(index)));
         }
-        cpuSets.add(List.of(loopCpus.get(loopIndex)));
         return cpuSets;
     }
 

@@ -39,8 +39,9 @@ import org.slf4j.LoggerFactory;
  * The thread of one {@link Loop}, which also owns that loop's sockets.
  *
  * <p>An iteration waits in one epoll call, delivers the input of sockets, rings and background tasks, polls the loop,
- * and then flushes: one wake-up for each loop that was sent to and is blocked, and one write for each connection. No
- * loop spins. A gateway loop with frequent input first sleeps as its {@link InputCoalescer} says.
+ * and then flushes: one wake-up for each loop that was sent to and is blocked, and one write for each connection. A
+ * busy shard loop polls before it blocks ({@link SpinWait}). A gateway loop with frequent input first sleeps as its
+ * {@link InputCoalescer} says.
  *
  * <p>Only {@link #wake}, {@link #execute}, {@link #getTimings} and {@link #getTracer} may be called from other threads.
  */
@@ -84,6 +85,10 @@ public final class LoopThread implements LoopContext, Transport {
     private final @Nullable SenderThread sender;
     private final @Nullable InputCoalescer coalescer;
     private @Nullable Loop loop;
+
+    /** Null unless this is a shard loop with a CPU of its own. */
+    private @Nullable SpinWait spinWait;
+
     private @Nullable RingLogWriter ringWriter;
     private Transport remoteTransport = (_, _, _, _, _) -> false;
 
@@ -328,6 +333,7 @@ public final class LoopThread implements LoopContext, Transport {
             LOGGER.warn("CPU {} is not available to this process, so this loop shares the others", cpu);
         } else if (applyPool != null) {
             applyPool.useIdleTime(cpu, applyCpuSets);
+            spinWait = new SpinWait(timeSource::getMonotonicNanos, () -> eventLoop.run(NO_WAIT) > 0 || wakeRequested);
         }
     }
 
@@ -383,10 +389,25 @@ public final class LoopThread implements LoopContext, Transport {
         }
     }
 
+    private void waitForInput(long waitNanos) {
+        if (spinWait == null || waitNanos == NO_WAIT) {
+            eventLoop.run(waitNanos);
+            return;
+        }
+        long startNanos = timeSource.getMonotonicNanos();
+        long remainingNanos = spinWait.spinForInput(waitNanos);
+        // The tracer must not count the spin's CPU time towards the next stall.
+        tracer.recordIteration(0, startNanos, busySinceNanos != 0 ? busySinceNanos : timeSource.getMonotonicNanos());
+        if (remainingNanos > 0) {
+            eventLoop.run(remainingNanos);
+        }
+        spinWait.recordWait(timeSource.getMonotonicNanos() - startNanos);
+    }
+
     /** Returns how long the next iteration may wait. */
     private long runIteration(long waitNanos) {
         long waitStartNanos = timeSource.getMonotonicNanos();
-        eventLoop.run(waitNanos);
+        waitForInput(waitNanos);
         if (ringWriter != null) {
             // This wakes the loops of a durable batch, so it precedes the reset of this loop's flag.
             ringWriter.pollCompletion();
