@@ -10,7 +10,7 @@ A loop's CPU is idle only for 100 to 200 µs at a time, which is too short for i
 
 ## Options
 
-A temporary build switched each option at random during one run; [loop-scheduling.md](loop-scheduling.md) has the method.
+A temporary build switched each option at random during one run; [switched-scheduling.md](../measurements/switched-scheduling.md) has the method.
 
 | Option | The apply threads' cores | Fill p50 | Verdict |
 |---|---|---|---|
@@ -18,6 +18,7 @@ A temporary build switched each option at random during one run; [loop-schedulin
 | Not on the shard loop's CPU | +0.35 | −10% ± 5 | Too little: the followers need about 3.7 cores |
 | Also on the load generator's CPUs | +0.37 | +2% ± 5 | Linux does not move it there either |
 | The loop takes a batch back only above 8 MB instead of 768 KiB | +0.24 | −16% ± 3 | Shows what the loop's share costs. The backlog would grow without limit, and lengthen a failover |
-| **One thread on the shared CPUs, and one pinned to each loop's CPU,** with one queue | 3.4, in another run | | Chosen |
+| One thread on the shared CPUs, and one pinned to each loop's CPU, with one queue | 3.4, in another run | | The thread on the shard loop's CPU added only 0.1 to 0.2 cores, and spinning there gains more |
+| **The same without a thread on the shard loop's CPU** | The gateways' CPUs add 0.4 on a fast host, and 0.9 to 1.1 on a slow one | | Chosen |
 
 Two followers can now apply at the same time. They could before, when the loop had taken one back. A completion no longer waits for those of earlier jobs.

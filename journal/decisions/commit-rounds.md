@@ -1,5 +1,7 @@
 # A busy shard loop is paced by its log
 
+Since 0.7.1 there are no rounds, because they [cost latency](../measurements/switched-scheduling.md). The WAN tick and the imports' own entries remain.
+
 ## Problem
 
 At the peak the nine shard loops took 40 µs per request and were 90% busy, and at 20,000 orders/s still 80%. A loop proposed, acknowledged, submitted its log

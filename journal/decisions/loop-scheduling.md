@@ -1,5 +1,7 @@
 # How a node's threads are scheduled
 
+Since 0.7.1 a busy shard loop spins briefly, the gateway's tick is fixed, and followers have [several threads](apply-thread-pool.md); see [the measurements](../measurements/switched-scheduling.md).
+
 Unless stated, figures are from `open` at 150,000 orders/s on an otherwise idle 32-vCPU Zen 3 VM. That host is slow: the cluster and its generator
 take 90% of it, and one sleep with its wake-up costs 20 to 25 µs of CPU time. Latencies are the worst site's fill latency in ms.
 *Switched* means that a temporary build changed a constant in all nodes every second within one run. Such a row gives the medians of the one-second p50
