@@ -562,7 +562,11 @@ class DailyLimitScenarioTest extends Scenario {
     }
 
     private void loadZone(ZoneId zone) {
-        TradingSchedule schedule = new TradingSchedule(
+        runRows("schedule.load", createAllDaySchedule(zone).encodeRows());
+    }
+
+    static TradingSchedule createAllDaySchedule(ZoneId zone) {
+        return new TradingSchedule(
                 zone,
                 EnumSet.allOf(DayOfWeek.class),
                 LocalTime.of(0, 1),
@@ -571,7 +575,6 @@ class DailyLimitScenarioTest extends Scenario {
                 false,
                 Set.of(),
                 Map.of());
-        runRows("schedule.load", schedule.encodeRows());
     }
 
     private void loadZoneWithMidnightIn(int delaySeconds) {

@@ -12,14 +12,9 @@ import dev.mulberry.simulator.runtime.ClusterSettings;
 import dev.mulberry.simulator.runtime.Fault;
 import dev.mulberry.simulator.search.RulesUpgrade;
 import dev.mulberry.simulator.workload.SimulatedClient;
-import java.time.DayOfWeek;
 import java.time.Duration;
-import java.time.LocalTime;
 import java.time.ZoneOffset;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,15 +64,7 @@ class UpgradeDayLimitScenarioTest extends Scenario {
         setLimit(900);
         runForMillis(2000);
 
-        TradingSchedule schedule = new TradingSchedule(
-                ZoneOffset.ofHours(-10),
-                EnumSet.allOf(DayOfWeek.class),
-                LocalTime.of(0, 1),
-                LocalTime.of(0, 2),
-                LocalTime.of(23, 59),
-                false,
-                Set.of(),
-                Map.of());
+        TradingSchedule schedule = DailyLimitScenarioTest.createAllDaySchedule(ZoneOffset.ofHours(-10));
         runRows("schedule.load", schedule.encodeRows());
 
         assertRemainingValue(300);
