@@ -67,6 +67,7 @@ describes its own time. The [manual](../docs/README.md) describes today's produc
 | [Which events does a replica hold?](decisions/history-coverage.md) | A replica with a gap compares its ranges with the other members', and readiness, placement and the fetch use that answer | Yes |
 | [How large may a cache or queue be?](decisions/heap-budget.md) | Each is a part of the heap | Yes |
 | [How many write-ahead logs?](decisions/write-ahead-log.md) | One per node, in recycled files | Yes |
+| [How large is the log?](decisions/log-size.md) | 512 MiB, which postpones the shared disk's stall and does not end it | Yes |
 | [Which thread writes the log?](decisions/log-io-uring.md) | Optionally the shard loop, through io_uring | Yes |
 | [How is history indexed?](decisions/history-files.md) | By its file names | Yes |
 | [Who reads and writes history?](decisions/history-thread.md) | One thread per shard loop, of whose time reads get half | Yes |
@@ -85,9 +86,11 @@ describes its own time. The [manual](../docs/README.md) describes today's produc
 | [How does Python connect?](decisions/python-client.md) | Through the Java library in a child process | Yes |
 | **The order path** | | |
 | [When does a loop send and propose?](decisions/pacing.md) | At paced intervals, in a pipeline of stages | Yes, with [other intervals](decisions/loop-scheduling.md) |
-| [What paces a busy shard loop?](decisions/commit-rounds.md) | Its log: one proposal and one packet per peer for each write | Yes |
+| [What paces a busy shard loop?](decisions/commit-rounds.md) | Its log: one proposal and one packet per peer for each write | No: [it gained nothing](measurements/switched-scheduling.md) |
 | [May a loop leave its CPU?](decisions/preferred-cpu.md) | While another thread occupies it; a second thread moves it back | Yes |
-| [How are the threads of a node scheduled?](decisions/loop-scheduling.md) | No loop spins, followers use the loops' idle time, and intervals follow the round trip | Yes |
+| [How are the threads of a node scheduled?](decisions/loop-scheduling.md) | No loop spins, followers use the loops' idle time, and intervals follow the round trip | Partly: [a busy shard loop polls](measurements/switched-scheduling.md) |
+| [Where do followers get CPU time?](decisions/apply-thread-pool.md) | On the shared CPUs, and in the idle time of each gateway loop's | Yes |
+| [How does a leader avoid cache misses on its engine's objects?](decisions/object-prefetching.md) | It loads them in one loop | Yes |
 | [What does a shard loop do first?](decisions/apply-scheduling.md) | Raft, then the entries that clients await | Yes |
 | [How do thousands of sessions reconnect?](decisions/handshake-queue.md) | Through a queue in the node and a limit in the client | Yes |
 | [When are checkpoints taken?](decisions/checkpoint-schedule.md) | Evenly spaced over the log | Yes |
@@ -137,6 +140,8 @@ describes its own time. The [manual](../docs/README.md) describes today's produc
 - [The least that a request costs in the kernel](measurements/socket-floor.md)
 - [What batches of sockets gain](measurements/socket-batches.md)
 - [Release 0.7.0 beside 0.6.0 and the baseline](measurements/release-0-7-0.md)
+- [The heal at the peak](measurements/heal-at-the-peak.md)
+- [Each scheduling option's own effect](measurements/switched-scheduling.md)
 - [Scaling out on VMs](measurements/scale-out.md)
 - [Where the time goes, and how much of it is the host's](measurements/where-the-time-goes.md)
 - [What the tail at the peak is made of](measurements/tail-latency.md)

@@ -8,8 +8,10 @@
 - [A site with a backlog cancelled a posting that followed the mass cancel](cancels/backlog-evicts-latest-mass-cancel.md)
 - [A posting was cancelled under another account's request id](cancels/cancel-under-another-accounts-id.md)
 - [A cancel waited behind recent events on a saturated link](cancels/cancel-waits-on-saturated-link.md)
+- [Another process's copy of an old mass cancel ended later postings](cancels/copy-of-another-process-lacks-sender.md)
 - [A deferred mass cancel ended postings that were made long afterwards](cancels/deferred-mass-cancel-ends-later-postings.md)
 - [A shard that could not stamp queued a withdrawal for every mass cancel](cancels/deferred-withdrawals-repeat.md)
+- [A deposed leader kept a cancelled posting from being suspended](cancels/deposed-leader-renews-contact.md)
 - [A cancel that overtook its own posting was dropped](cancels/early-cancel-of-posting-in-backlog.md)
 - [A lagging site drops a mass cancel that was sent ahead](cancels/early-copy-limit-drops-mass-cancel.md)
 - [A mass cancel that had run was reported as `REQUEST_ID_REUSED`](cancels/evicted-id-reported-as-collision.md)
@@ -152,6 +154,7 @@
 - [`mulberry cancel` exited with 0 before the cancel was final](commands/pending-cancel-exit-code.md)
 - [`N/A` became a permanent firm](commands/placeholder-became-a-firm.md)
 - [A change of `price_type` changed the values of an ended day](commands/price-type-rewrote-past-values.md)
+- [A quota query scanned its whole shard, and made half of the quota look reclaimed](commands/quota-query-scans-the-whole-shard.md)
 - [After a restore, `firms list` showed the whole limit as remaining](commands/remaining-limit-after-restore.md)
 - [Two Unicode forms of one name were two firms](commands/unicode-forms-were-two-firms.md)
 - [A repeated load saved secrets that did not work](commands/unusable-generated-secrets.md)
@@ -238,6 +241,7 @@
 ## links
 
 - [After a cut, a link with twice the needed bandwidth never caught up](links/backlog-never-drains-on-a-slow-link.md)
+- [A backlog's price omitted the followers' work](links/backlog-price-omits-the-followers.md)
 - [After a cut, a backlog stayed on a saturated direct link](links/backlog-stays-on-saturated-link-after-cut.md)
 - [The first event after an idle second looked like a backlog](links/idle-log-looks-like-a-backlog.md)
 - [One node without cross-site links cut off its site](links/leader-without-cross-site-links.md)
@@ -257,6 +261,7 @@
 - [An all-or-none order missed its own site's quota](matching/all-or-none-order-missed-local-quota.md)
 - [A shard's backlog dropped allowance messages](matching/backlog-dropped-allowance-messages.md)
 - [A blocked posting expired the orders of a limited firm](matching/blocked-posting-expired-limited-order.md)
+- [The margins of claims left odd remainders, at which FOK orders expired](matching/claim-margins-left-odd-remainders.md)
 - [Claims caused a transfer storm](matching/claims-caused-transfer-storm.md)
 - [A duplicated message withdrew a dealer's postings below its limit](matching/duplicated-sum-triggers-quote-protection.md)
 - [Emptied shards blocked other dealers](matching/emptied-shards.md)
@@ -272,7 +277,8 @@
 - [An order was refused for the sake of a queued order with a lower limit](matching/order-refused-behind-lower-limit.md)
 - [An order traded through a pending reduction](matching/order-traded-through-reduction.md)
 - [An order was refused for another site's order that had already ended](matching/order-yields-to-ended-order.md)
-- [Rapid quote updates starve a waiting block](matching/quote-updates-starve-a-block.md)
+- [Orders overloaded the hot shard during the scan after a fence](matching/orders-overload-a-shard-during-the-scan-after-a-fence.md)
+- [Rapid quote updates starved a waiting block](matching/quote-updates-starve-a-block.md)
 - [A refused order moved all of a firm's allowance to its site](matching/refused-order-drained-allowance.md)
 - [An order's remainder expired without its quota wait](matching/remainder-expired-without-waiting.md)
 - [Unfillable remainders turned off whole fills](matching/remainders-disabled-whole-fills.md)
@@ -320,9 +326,11 @@
 - [A refused JVM option made systemd restart a node indefinitely](nodes/refused-jvm-option-restarts-node.md)
 - [A replaced host that reached only the other sites took its successor's place there](nodes/replaced-host-displaces-successor-at-other-sites.md)
 - [A replaced host that booted again lost accepted fills](nodes/replaced-host-returns.md)
+- [A restart puts all leaderships on one node](nodes/restart-concentrates-leaderships.md)
 - [A follower's hung disk exhausted its leader's heap](nodes/retained-entries-exhaust-heap.md)
 - [A saturated leader that imports a backlog cannot hand over a shard](nodes/saturated-leader-keeps-leaderships.md)
 - [A node with a stalled loop stayed ready](nodes/stalled-loop-stays-ready.md)
+- [A killed leader's successor was the follower with the largest backlog](nodes/successor-with-apply-backlog.md)
 - [No alert named a node that waited at its start](nodes/waiting-node-has-no-alert.md)
 - [The warm-up exhausted the direct memory of a node with one core](nodes/warm-up-exhausted-direct-memory.md)
 - [A node stayed unready far beyond `max_warm_up_seconds`](nodes/warm-up-ignored-its-limit.md)
@@ -340,6 +348,7 @@
 - [A disabled operator kept its rights](operator-changes/disabled-operator.md)
 - [Events overtook the operator's changes that preceded them](operator-changes/events-overtake-operator-changes.md)
 - [A stalled shard filled after the scheduled close](operator-changes/fill-after-scheduled-close.md)
+- [A first daily limit on the day of the upgrade omitted the fills under 0.7.0](operator-changes/first-limit-omitted-fills-before-the-upgrade.md)
 - [A halt succeeded without halting](operator-changes/halt-succeeded-without-effect.md)
 - [A halt succeeded while a shard kept filling](operator-changes/halt-succeeds-while-shard-trades.md)
 - [A halt left no event at a site that could not log events](operator-changes/halt-without-an-event.md)
@@ -369,7 +378,7 @@
 - [Legal id sequences locked each other out](requests/id-sequences-locked-out.md)
 - [An amend of the quantity alone skipped the price band](requests/increase-skipped-the-price-band.md)
 - [An amend that was lost with its site was never answered](requests/lost-amend-is-never-answered.md)
-- [One reuse of an id in a million passes as a repeat](requests/other-arguments-pass-as-repeat.md)
+- [One reuse of an id in a million passed as a repeat](requests/other-arguments-pass-as-repeat.md)
 - [The resend of a filled order was reported as rejected](requests/rejected-resend.md)
 - [The repeat of a filled order was refused after a rule changed](requests/repeat-after-rule-change.md)
 - [One account's requests filled the request tables](requests/request-table-flood.md)
