@@ -70,7 +70,7 @@ The same command ran on 0.7.0 with counters for every reason of a disconnection,
 | The accounts' windows added up to 136,000 commands in the leaders' queues, so a trader's single cancel waited behind them | All 9,000 traders opened two relay sessions, and the generator ran out of descriptors | `CommandWindows` shrinks all windows while the loop has 8,192 commands in flight |
 | The relay copied every overdue cancel to both other sites, which were overloaded too | 1.1 million copies in 6 s | A window for each site, which grows only with fast acceptances, and is 2 while the own site works through its backlog. A relay session has no standby |
 | Handshakes took a third of a node's CPU time | 3,000 relay sessions per node | 50 a second and thread while requests take over 1 s (`NodeHealth.isOverloaded`) |
-| **Why live sessions disconnected:** a heartbeat waited behind its connection's unread requests, so the client gave up after 10 s. The node would likewise have logged out, after 15 s, a session that it did not read | 198 disconnections in one sample of 3 s. Each resent the session's whole backlog | The node sends heartbeats of its own to such a session, and does not count it as silent |
+| **Why live sessions disconnected:** a heartbeat waited behind its connection's unread requests, so the client gave up after 10 s. The node would likewise have logged out, after 15 s, a session that it did not read | 198 disconnections in one sample of 3 s. Each resent the session's whole backlog | The node sends heartbeats of its own to such a session, and does not count it as silent, unless it has cancel-on-disconnect |
 | A resent order may have run, so the library retried its refusal every 100 ms until the request timeout | 50,000 refusals a second at one node, 25 s after the load | `OverloadRetries` sends rounds whose size follows the acceptances |
 | The scan of overdue cancels was a tenth of the loop only if the loop had a whole CPU | 110,000 reviews a second at a fifth of a CPU | No scan passes a cancel while the leader answers. An order behind one expires when it is released |
 

@@ -243,9 +243,13 @@ final class Session extends ReportStreams {
         return refused;
     }
 
-    /** Closes a silent session. One whose socket the loop does not read is not silent. */
+    /**
+     * Closes a silent session. One whose socket the loop does not read is spared, unless its client relies on
+     * cancel-on-disconnect, because that client may have failed.
+     */
     void checkActivity(long nowNanos) {
-        if (!inputWaiting && nowNanos - lastReceiveNanos > silenceTimeoutNanos) {
+        boolean isSpared = inputWaiting && disconnectTimeoutMillis == 0;
+        if (!isSpared && nowNanos - lastReceiveNanos > silenceTimeoutNanos) {
             long timeoutMillis = TimeUnit.NANOSECONDS.toMillis(silenceTimeoutNanos);
             String missing = account == null ? "logon" : "message";
             logOut(Reason.HEARTBEAT_TIMEOUT, "no " + missing + " arrived within " + timeoutMillis + " ms");

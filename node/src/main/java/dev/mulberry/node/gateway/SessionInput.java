@@ -92,6 +92,9 @@ final class SessionInput implements ClientConnectionListener, FrameReader.Handle
         connectionClosed = true;
         if (waitingInput == null) {
             session.close();
+        } else {
+            // The silence timeout now bounds the wait of the remaining input.
+            session.setInputWaiting(false);
         }
     }
 

@@ -33,11 +33,7 @@ class MemoryLimitTest {
 
     @Test
     void sessionWhoseInputWaitsForRoomGetsHeartbeatsAndIsNotLoggedOut() {
-        venue.getLeader(FakeVenue.SITE_A, 0).committing = false;
-        FakeClient canceller = venue.connect("a2", "trader-1");
-        long cancelCount = ClientResource.COMMANDS.getAccountLimit(settings) + 100;
-        canceller.sendTogether(() ->
-                LongStream.rangeClosed(1, cancelCount).forEach(id -> canceller.cancel(2 * id, 0, 2 * id - 1)));
+        FakeClient canceller = stallInput(/* cancelOnDisconnectMillis= */ 0);
 
         venue.runMillis(16_000);
 
@@ -45,6 +41,21 @@ class MemoryLimitTest {
         assertThat(canceller.closed).isFalse();
         assertThat(canceller.mapMessages(new HeartbeatDecoder(), HeartbeatDecoder::sequence))
                 .hasSizeGreaterThan(120);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, false", "0, true"})
+    void sessionWhoseInputWaitsForRoomEndsIfItHasCancelOnDisconnectOrHasDisconnected(
+            int cancelOnDisconnectMillis, boolean disconnects) {
+        FakeClient canceller = stallInput(cancelOnDisconnectMillis);
+        venue.runMillis(100);
+        if (disconnects) {
+            canceller.disconnect();
+        }
+
+        venue.runMillis(16_000);
+
+        assertThat(venue.getCounter("a2", "gateway_sessions_ended")).isOne();
     }
 
     @Test
@@ -228,5 +239,17 @@ class MemoryLimitTest {
         neighbour.queryBook(0, 0);
         venue.runMillis(3);
         assertThat(neighbour.getTemplateIds()).contains(BookDecoder.TEMPLATE_ID);
+    }
+
+    private FakeClient stallInput(int cancelOnDisconnectMillis) {
+        venue.getLeader(FakeVenue.SITE_A, 0).committing = false;
+        FakeClient client = venue.openConnection("a2")
+                .logOn("trader-1", FakeVenue.SECRET)
+                .subscribe(cancelOnDisconnectMillis, /* dropCopy= */ false);
+        venue.runMillis(5);
+        long cancelCount = ClientResource.COMMANDS.getAccountLimit(settings) + 100;
+        client.sendTogether(() ->
+                LongStream.rangeClosed(1, cancelCount).forEach(id -> client.cancel(2 * id, 0, 2 * id - 1)));
+        return client;
     }
 }
