@@ -7,14 +7,17 @@ The way back was blocked in two ways. [Handovers failed](saturated-leader-keeps-
 refuse: it planned both moves of each round toward the node that still warmed up, and so none toward a second warm one.
 
 **Fix.** Raft has a flag of its own for the warm-up. It counts only while a majority of the group's voters is warm, so a single restarted node still leads nothing until it is warm.
-A leader that has warmed up together with a majority keeps its group. Leaders report the voters that they would accept, and the planner chooses among those.
+Leaders report the voters that they would accept, and the planner chooses among those.
 
-**Not chosen.** Without the second rule, the last node to finish would give up its third of the leaderships seconds before it is warm, and get them back later. Never handing over for a
-warm-up would leave shards on a node that started a minute after the others.
+A shard's load was not measured during a backlog, so a restarted site was balanced by count, and its hot shard never caught up on a shared loop. A shard whose load doubles on a saturated leader is now measured for the rest of the backlog.
+
+**Wrong guesses.** We first let the last node to finish its warm-up keep its leaderships, expecting it to follow within seconds. Under load it took up to 40 s longer than its peers, and refused orders throughout.
+We first counted only a fourfold rise during a backlog. But a shard on a saturated loop applies only part of its load, so its first estimate was too low and never rose again. [The runs](../../verification/restart-under-peak.md) showed both.
+Counting half of every sample left five other shards on its loop in the model.
 
 **Cost.** While two of three nodes warm up, their shards run on code that is still being compiled. One flag in acknowledgements and one field in the survey are new, both inside a site.
 
-**Tests.** `WarmUpScenarioTest`, `PlacementTest.nodeThatRefusesLeadershipsDoesNotBlockTheMovesToAnother` and `ElectionTest.leaderThatPrefersNotToLeadHandsOverToAWarmingVoterIfNoMajorityIsWarm`.
+**Tests.** `WarmUpScenarioTest`, `PlacementTest.hotShardGetsItsOwnLoopWhileItsBacklogSaturatesItsNode`, `PlacementTest.nodeThatRefusesLeadershipsDoesNotBlockTheMovesToAnother` and `ElectionTest.leaderThatPrefersNotToLeadHandsOverToAWarmingVoterIfNoMajorityIsWarm`.
 
 The tester's script waited for the concentration as its set-up, which no longer happens. A copy produces it with a drain and the restart of a second node, and keeps the load and the verdict.
 A second script has the old set-up as its verdict.

@@ -45,10 +45,6 @@ final class Leader implements Role {
 
     private @Nullable LeadershipTransfer transfer;
     private long earliestHandoverNanos;
-
-    /** Whether a majority was warming up in this term. The last of them to finish then keeps its leaderships. */
-    private boolean startedWithMajority;
-
     private long promotionDeadlineNanos = RaftGroup.NO_DEADLINE;
 
     private Leader(ReplicaState state) {
@@ -218,17 +214,6 @@ final class Leader implements Role {
         return warmCount + (state.warmingUp || state.preferNotToLead ? 0 : 1) >= majorityCount;
     }
 
-    private boolean shouldHandOverForWarmUp() {
-        if (!state.warmingUp || startedWithMajority) {
-            return false;
-        }
-        long warmingCount = Arrays.stream(followers)
-                .filter(follower -> follower.isVoter() && follower.isWarmingUp())
-                .count();
-        startedWithMajority = warmingCount + 1 >= majorityCount;
-        return hasWarmMajority();
-    }
-
     private boolean startTransfer(FollowerProgress target) {
         if (!serving || transfer != null || !isFitToLead(target)) {
             return false;
@@ -389,7 +374,7 @@ final class Leader implements Role {
 
     private long pollTransfer() {
         if (transfer == null
-                && (state.avoidsLeading() || state.degraded || shouldHandOverForWarmUp())
+                && (state.avoidsLeading() || state.degraded || (state.warmingUp && hasWarmMajority()))
                 && state.nowNanos >= earliestHandoverNanos) {
             handOverToAnyFollower(/* includesDegraded= */ false, DiskSpace.SUFFICIENT);
             if (state.avoidsLeading()) {

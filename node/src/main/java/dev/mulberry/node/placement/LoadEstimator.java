@@ -28,29 +28,43 @@ final class LoadEstimator {
     /** Moving a replica copies its history. An open must not start that at once, nor a pause in trading reverse it. */
     private static final double LONG_TERM_SMOOTHING_SECONDS = 1800;
 
+    /** About the most by which a backlog multiplies the entries that a saturated node applies. */
+    private static final double SATURATED_BACKLOG_FACTOR = 2;
+
+    /** The conditions under which a sample was taken. */
+    enum Interval {
+        NORMAL,
+        /** A backlog says nothing about later load, and moving leaders would take the time that it needs. */
+        BACKLOG,
+        /**
+         * A backlog on a saturated leader. It counts once it shows that the estimate is far too low, as after a
+         * restart, because a hot shard may never catch up on a shared loop.
+         */
+        SATURATED_BACKLOG
+    }
+
+    /** Whether the current backlog has shown that the estimate before it was far too low. */
+    private boolean countsBacklog;
+
     private int previousLeaderId = NodeId.NONE;
     private long previousAppliedBytes;
     private long previousNanos;
-    private boolean requiresSurge;
     private double bytesPerSecond;
     private double longTermBytesPerSecond;
 
-    /** Leaves the time until the next sample out of the estimate. */
-    void skipInterval() {
-        previousLeaderId = NodeId.NONE;
-    }
-
-    /** Like {@link #skipInterval}, but counts the next sample if it is a surge. */
-    void skipIntervalUnlessSurge() {
-        requiresSurge = true;
-    }
-
     /** Adds a sample and returns the load. Byte counts are comparable only between samples from one node. */
-    double estimateLoad(int leaderId, long appliedBytes, long nowNanos) {
+    double estimateLoad(int leaderId, long appliedBytes, long nowNanos, Interval interval) {
+        boolean isComparable = leaderId == previousLeaderId && appliedBytes >= previousAppliedBytes;
         double seconds = (double) (nowNanos - previousNanos) / TimeUnit.SECONDS.toNanos(1);
-        double sampleBytes = (double) (appliedBytes - previousAppliedBytes);
-        boolean isSurge = sampleBytes > SURGE_FACTOR * (IDLE_BYTES_PER_SECOND + bytesPerSecond) * seconds;
-        if (leaderId == previousLeaderId && sampleBytes >= 0 && (isSurge || !requiresSurge)) {
+        double sampleBytes = isComparable ? (double) (appliedBytes - previousAppliedBytes) : 0;
+        double expectedBytes = (IDLE_BYTES_PER_SECOND + bytesPerSecond) * seconds;
+        countsBacklog = switch (interval) {
+            case NORMAL -> false;
+            case BACKLOG -> countsBacklog;
+            case SATURATED_BACKLOG -> countsBacklog || sampleBytes > SATURATED_BACKLOG_FACTOR * expectedBytes;
+        };
+        if (isComparable && (interval == Interval.NORMAL || countsBacklog)) {
+            boolean isSurge = sampleBytes > SURGE_FACTOR * expectedBytes;
             double smoothingSeconds = isSurge
                     ? SURGE_SMOOTHING_SECONDS
                     : sampleBytes > bytesPerSecond * seconds ? SMOOTHING_SECONDS : DECAY_SECONDS;
@@ -58,7 +72,6 @@ final class LoadEstimator {
             longTermBytesPerSecond +=
                     (bytesPerSecond - longTermBytesPerSecond) * seconds / (LONG_TERM_SMOOTHING_SECONDS + seconds);
         }
-        requiresSurge = false;
         previousLeaderId = leaderId;
         previousAppliedBytes = appliedBytes;
         previousNanos = nowNanos;

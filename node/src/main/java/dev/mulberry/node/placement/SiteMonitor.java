@@ -1,5 +1,6 @@
 package dev.mulberry.node.placement;
 
+import dev.mulberry.node.placement.LoadEstimator.Interval;
 import dev.mulberry.node.placement.NodeReport.LedGroup;
 import dev.mulberry.node.placement.NodeView.Liveness;
 import dev.mulberry.node.reference.ReferenceData;
@@ -8,6 +9,7 @@ import dev.mulberry.raft.Configuration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -52,19 +54,13 @@ final class SiteMonitor {
                                 first.getValue().term() > second.getValue().term() ? first : second);
             }
         });
-        boolean isSaturated = reports.values().stream().anyMatch(NodeReport::saturated);
-        if (reports.values().stream().anyMatch(NodeReport::catchingUp)) {
-            // A backlog says nothing about later load, and moving leaders would take the time that it needs.
-            // But a hot shard that no estimate shows yet, as after a restart, may never catch up on a shared loop.
-            estimatorsByGroup
-                    .values()
-                    .forEach(isSaturated ? LoadEstimator::skipIntervalUnlessSurge : LoadEstimator::skipInterval);
-        } else if (isSaturated) {
+        boolean isCatchingUp = reports.values().stream().anyMatch(NodeReport::catchingUp);
+        if (!isCatchingUp && reports.values().stream().anyMatch(NodeReport::saturated)) {
             // Waiting would now delay orders more than copying replicas does.
             estimatorsByGroup.values().forEach(LoadEstimator::raiseLongTermLoadToCurrent);
         }
         List<GroupView> groups = leadersByGroup.values().stream()
-                .map(leader -> observeGroup(leader.getKey(), leader.getValue(), reports, nowNanos))
+                .map(leader -> observeGroup(leader.getKey(), leader.getValue(), reports, isCatchingUp, nowNanos))
                 .toList();
         SiteView view = new SiteView(topology, nodes, groups, topology.getShardCount() + 1 - groups.size());
         problems = MembershipDiagnosis.listProblems(view, reports);
@@ -103,9 +99,14 @@ final class SiteMonitor {
                 0);
     }
 
-    private GroupView observeGroup(int leaderId, LedGroup group, Map<Integer, NodeReport> reports, long nowNanos) {
+    private GroupView observeGroup(
+            int leaderId, LedGroup group, Map<Integer, NodeReport> reports, boolean isCatchingUp, long nowNanos) {
         LoadEstimator estimator = estimatorsByGroup.computeIfAbsent(group.group(), _ -> new LoadEstimator());
-        double load = estimator.estimateLoad(leaderId, group.appliedBytes(), nowNanos);
+        Interval backlog = Objects.requireNonNull(reports.get(leaderId)).saturated()
+                ? Interval.SATURATED_BACKLOG
+                : Interval.BACKLOG;
+        double load = estimator.estimateLoad(
+                leaderId, group.appliedBytes(), nowNanos, isCatchingUp ? backlog : Interval.NORMAL);
         return new GroupView(
                 group.group(),
                 leaderId,

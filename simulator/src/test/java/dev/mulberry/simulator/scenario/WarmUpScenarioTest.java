@@ -22,17 +22,19 @@ class WarmUpScenarioTest extends Scenario {
     }
 
     @Test
-    void restartedSiteMovesNoLeadershipWhileItsNodesFinishTheirWarmUps() {
+    void restartedSiteMovesLeadershipsOnlyOnceAMajorityIsWarm() {
         restartNodes(nodes);
         runForMillis(1000);
         List<Integer> initialCounts = countLeaderships();
         assertThat(initialCounts).allMatch(count -> count >= SHARD_COUNT / 3);
 
-        for (SimulatedNode node : nodes) {
-            setWarmingUp(node, false);
-            runForMillis(1000);
-            assertThat(countLeaderships()).isEqualTo(initialCounts);
-        }
+        setWarmingUp(nodes.get(0), false);
+        runForMillis(1000);
+        assertThat(countLeaderships()).isEqualTo(initialCounts);
+
+        setWarmingUp(nodes.get(1), false);
+        runForMillis(1000);
+        assertThat(countLeaderships().getLast()).isZero();
     }
 
     @Test
