@@ -33,3 +33,5 @@ The timeout starts at the earliest proof that the home had logged the event: the
 | The fill is late only if the home logged the event before any proof | Violation | Waived and counted, because a correct venue produces this record |
 
 `DeadlineCheckTest` has a fill 1 ms on each side of the limit, for a prompt and for a delayed apply. `fillWithoutLastEventOfHome` got an import at site c, without which its record is of the third kind.
+
+On nine real nodes with two partitions of 5 s, a build that tripled every timeout gave 3 violations and 4 waivers in 167 checks. An earlier planted bug passed, and I suspected the checker. But that bug had spared the second path that suspends, for an unreachable home.

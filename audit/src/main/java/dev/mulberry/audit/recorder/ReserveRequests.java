@@ -15,8 +15,9 @@ import java.util.function.LongSupplier;
  * after another, once a second. The age of a posting is the number of later ones. Thread-safe.
  *
  * <ul>
- *   <li>At the ages 3 to 6 it is parked, and gets orders without a quota wait for more than the site's share.
- *   <li>At 8 it gets orders that rest or may wait. Sooner, they would fetch the quota that a refusal must.
+ *   <li>At the age 0 it gets small orders that may wait, and that the site's share fills.
+ *   <li>At 4 to 7 it is parked, and gets orders without a quota wait for more than that share.
+ *   <li>At 8 it gets orders that rest below its price.
  *   <li>At 10 a mass cancel ends it.
  * </ul>
  */
@@ -52,9 +53,9 @@ final class ReserveRequests {
         int turn = orderCount++ % 6;
         return switch (turn) {
             case 4 -> Order.buy(requestId, getInstrumentAtAge(8), PRICE / 2, 1).withTimeInForce(TimeInForce.DAY);
-            case 5 -> Order.buy(requestId, getInstrumentAtAge(8), PRICE, 1);
+            case 5 -> Order.buy(requestId, getInstrumentAtAge(0), PRICE, 1);
             default ->
-                Order.buy(requestId, getInstrumentAtAge(3 + turn), PRICE, ORDER_QUANTITY)
+                Order.buy(requestId, getInstrumentAtAge(4 + turn), PRICE, ORDER_QUANTITY)
                         .withQuotaWait(Duration.ZERO);
         };
     }

@@ -37,24 +37,14 @@ class DeadlineCheckTest extends CheckFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"99, true", "101, false"})
-    void detectsFillAfterTheSuspensionTimeoutOnTheRecordersClock(int delayMillis, boolean valid) {
+    @CsvSource({"false, 99, true", "false, 101, false", "true, 99, true", "true, 101, false"})
+    void detectsFillAfterTheSuspensionTimeoutOnTheRecordersClock(
+            boolean isApplyDelayed, int delayMillis, boolean valid) {
         Post post = addImportedPostingWithSuspensionTimeout();
-        Post missing = builder.addPosting(SITE_A, 5);
-        builder.answerCancel(SITE_A, builder.sendCancel(SITE_A, missing), ReportType.CANCELLED, 0);
-        builder.nowNanos += TimeUnit.MILLISECONDS.toNanos(post.suspendAfterSilenceMillis() + delayMillis);
-        builder.addFill(SITE_B, builder.sendOrder(SITE_B, 5), post);
-
-        assertThat(builder.findViolatedRules())
-                .isEqualTo(valid ? List.of() : List.of(Rule.FILL_WITHIN_SUSPENSION_TIMEOUT));
-    }
-
-    @ParameterizedTest
-    @CsvSource({"99, true", "101, false"})
-    void countsSuspensionTimeoutFromFirstReportAfterDelayedApply(int delayMillis, boolean valid) {
-        Post post = addImportedPostingWithSuspensionTimeout();
-        builder.addSiteEvent(SITE_A, "IMPORTED", List.of());
-        builder.nowNanos += TimeUnit.SECONDS.toNanos(1);
+        if (isApplyDelayed) {
+            builder.addSiteEvent(SITE_A, "IMPORTED", List.of());
+            builder.nowNanos += TimeUnit.SECONDS.toNanos(1);
+        }
         Post missing = builder.addPosting(SITE_A, 5);
         builder.answerCancel(SITE_A, builder.sendCancel(SITE_A, missing), ReportType.CANCELLED, 0);
         builder.nowNanos += TimeUnit.MILLISECONDS.toNanos(post.suspendAfterSilenceMillis() + delayMillis);
