@@ -1,6 +1,6 @@
 # Cancels take seconds when a gateway cannot read its sockets
 
-Found by an independent tester (a model).
+**Partly fixed; the target of 1 s at twice the capacity is open.** Found by an independent tester (a model).
 
 **Symptom.** One site of three nodes shared four CPUs with the load generator, at 250,000 orders/s over 4,000 connections. Cancels took 10 s or more.
 
@@ -20,6 +20,19 @@ Waiting input got 1,000 requests of an iteration however long that was, and [the
 
 - Input that has waited 300 ms is refused, except for its cancels, until the gateway has caught up. After 1 s one request in 16 passes, so that a loop which can only refuse still fills something.
 - Waiting input gets a third of a saturated loop's time.
+
+**Results.** One site of three cold nodes with `cores = 1` shared three CPUs, at 100,000 orders/s for 12 s over 4,000 connections. That is about twice what they fill. One run each, on a host with other work.
+
+| Build | Filled orders | Slowest cancel | Cancels over 5 s | Median cancel of the last second |
+|---|---|---|---|---|
+| 0.7.0 | 215,000 | 13.0 s | 8,940 | 0.7 s |
+| With one read of a peer per iteration, and all sockets in each | 452,000 | 11.1 s | 5,732 | 0.7 s |
+| As kept | 557,000 | 6.0 s | 139 | 1.4 s |
+
+The second row showed the last cause: the answers of other nodes' leaders got one read of 128 KiB per iteration, like any client.
+
+**Open.** The queues' minimum lengths are counts, not times: 256 requests per shard are over a second on such a node. Lower ones would refuse orders after every stall of the disk, and were not tried.
+About 2,800 sessions also moved to another node in that run, and each replayed its reports. `AdmissionTest.answersACancelWithinASecondAtTwiceTheCapacityOfASlowShard` is expected to fail.
 
 **Options not built.** A cancel that overtakes its connection's orders would change the outcome of a post, its amend and its cancel. A second connection for cancels doubles the handshakes. A threshold
 of 50 ms would refuse a list of 600 orders after one pause of the host.

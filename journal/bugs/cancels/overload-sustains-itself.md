@@ -1,6 +1,6 @@
 # An overload with many cancels sustained itself after the load had ended
 
-**Fixed** in two steps. This part is the first, after which an overload of 10,300 sessions still lasted for minutes. [The second](#the-remaining-causes) follows it.
+**Partly fixed,** in two steps. An overload of 10,300 sessions now ends 13 to 16 s after 0.55 million cancels, and [takes longer](#still-open) after more. [The second step](#the-remaining-causes) follows the first.
 
 **Symptom.** Three sites of one node were offered 1,000,000 requests/s for 5 s, among them 550,000 cancels from 10,300 sessions:
 
@@ -66,7 +66,7 @@ The same command ran on 0.7.0 with counters for every reason of a disconnection,
 
 | Cause | Evidence in 0.7.0 | Fix |
 |---|---|---|
-| A gateway iteration handled 500 requests of every busy account, and every ready socket. The ring from the shard loop then got 1 ms | Iterations of seconds. 63 of 64 subscriptions timed out in the first 6 s, and each then replayed 3,400 streams and resent its commands | An iteration serves 512 sockets, and 32 requests of an account once it has handled 4,000. Waiting input gets a third of the loop, and a ring with a backlog half (`GatewayContext`, `Inbox`) |
+| A gateway iteration handled 500 requests of every busy account, and every ready socket. The ring from the shard loop then got 1 ms, and a peer's connection one read | Iterations of seconds. 63 subscriptions of one gateway ended in the first 6 s, and each then replayed 3,400 streams and resent its commands | An iteration serves 512 sockets, and 32 requests of an account once it has handled 4,000. Waiting input gets a third of the loop, a ring with a backlog half, and a peer 64 reads (`GatewayContext`, `Inbox`, `InputBatch`) |
 | The accounts' windows added up to 136,000 commands in the leaders' queues, so a trader's single cancel waited behind them | All 9,000 traders opened two relay sessions, and the generator ran out of descriptors | `CommandWindows` shrinks all windows while the loop has 8,192 commands in flight |
 | The relay copied every overdue cancel to both other sites, which were overloaded too | 1.1 million copies in 6 s | A window for each site, which grows only with fast acceptances, and is 2 while the own site works through its backlog. A relay session has no standby |
 | Handshakes took a third of a node's CPU time | 3,000 relay sessions per node | 50 a second and thread while requests take over 1 s (`NodeHealth.isOverloaded`) |
@@ -76,23 +76,36 @@ The same command ran on 0.7.0 with counters for every reason of a disconnection,
 
 **Results.** One run each, on a host with other work. The time runs from the end of the load to the last first answer, within the 3 s between samples.
 
-| `--rate` | Cancels | 0.7.0 | Fixed |
+| `--rate` | Cancels | Build | Result |
 |---|---|---|---|
-| 20,000 | 0.55 million | Stopped after 35 s, with 6,500 connections at a1 instead of 3,372, and 14,000 refusals a second | 16 s; every connection back to normal |
-| 100,000 | 2.75 million | Stopped after 97 s, without progress | 56 s; every connection back to normal |
+| 20,000 | 0.55 million | 0.7.0 | Stopped after 35 s, with 6,500 connections at a1 instead of 3,372, and 14,000 refusals a second |
+| | | Without the limit of sockets and the last form of the heartbeats | 16 s. Equal digests, and 51,745 violations, all `LATE_CANCEL` |
+| | | As kept | 13 s, and no session disconnected. Stopped before the check |
+| 100,000 | 2.75 million | 0.7.0, except that its relay had no standby | Stopped after 97 s, with 5,800 connections and no progress |
+| | | Heartbeats from the sweep | 56 s, with 227 disconnections |
+| | | Heartbeats only without other output | 59 s, with 266 disconnections |
+| | | As kept | No session disconnected. Stopped after 52 s, with 126 relay sessions left at a1 |
 
-**What remains is the backlog itself.** A cancel is never refused, and each is committed at three sites. In the second row the shard loops alone used over 70 CPU seconds, so two CPUs
-need over 35 s whatever the rest does.
+The gain of each single fix is not measured.
 
 **Failed attempts.**
 
 - A budget for waiting input in rows, computed from the elapsed time, made iterations longer. A starved loop needs 13 times the nominal time for a row, so the slice is now measured.
 - The first heartbeats came from the sweep of sessions. That is background work, and took over 10 s per round: 227 sessions still disconnected.
+- The second came only after 100 ms without output. A dealer always gets fills, which the library does not count as answers.
 - A relay window that only followed the other site's speed grew in an overload too, because fair queueing serves a new session quickly. In virtual time it added 54% to the requests, against 21% with the window of 2.
 - The relay's window and the loop's window without the rest: the subscriptions still timed out, and the run had not recovered after 70 s.
 
 **Costs.** While a site is working through a backlog of cancels, few of them reach the other sites early; a mass cancel always does. A session without a standby reconnects more slowly to an overloaded node.
 No format changes. Clients of 0.7.0 accept the node's heartbeats.
 
-**Tests.** `OverloadScenarioTest` gives simulated leaders a finite speed. Without the fixes its sites receive 51% more requests than were sent, and a trader's cancel takes 12 s; with them 14% and 1.7 s.
-`CancelRelayTest`, `OverloadRetriesTest`, `FairnessTest`, `AdmissionTest`, `MemoryLimitTest`, `InboxTest` and `HandshakeQueueTest` have a case for each cause. The limit of 512 sockets has no test.
+**Tests.** `OverloadScenarioTest` gives simulated leaders a finite speed. Without the fixes its sites receive 51% more requests than were sent, and a trader's cancel takes 12 s; with them about 14% and 2 s.
+Its first bound for that cancel, 2 s, failed after later changes; it is now the relay's 3 s.
+`CancelRelayTest`, `OverloadRetriesTest`, `FairnessTest`, `AdmissionTest`, `MemoryLimitTest`, `InboxTest` and `HandshakeQueueTest` have a case for each cause. The limit of 512 sockets has no test, and that of the 64 reads checks only the bytes.
+
+## Still open
+
+- **The backlog itself.** A cancel is never refused, and each is committed at three sites. At `--rate 100000` the three shard loops used over 70 CPU seconds, so two CPUs need over 35 s whatever the rest does.
+- **An overload that meets a fault.** Nine nodes on 32 CPUs ran `quotes` at its default rate for 10 s. About 6 s after the load the shared disk hung for all nodes, and then the generator paused together with its link emulator.
+  Leaders changed and sessions moved. After 160 s the nodes were almost idle, but `bench` still waited, and the run was stopped without a report. One gateway still refused 20 requests a second as `OUTCOME_UNKNOWN`.
+  The likely cause is that each resent cancel gets its repeated answer from a search of the history. A shard runs two at a time, and a search fails if any step waits 5 s. This is not proven, and has no test.

@@ -5,16 +5,20 @@ import static dev.mulberry.protocol.ReportType.CANCEL_PENDING;
 import static dev.mulberry.protocol.ReportType.EXPIRED;
 import static dev.mulberry.protocol.ReportType.FILL;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.mulberry.node.gateway.FakeClient.Report;
 import dev.mulberry.node.runtime.NodeHealth;
 import dev.mulberry.node.runtime.NodeId;
+import dev.mulberry.node.runtime.NodeSettings;
 import dev.mulberry.protocol.Reason;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class AdmissionTest extends VenueFixture {
     @Test
@@ -30,6 +34,29 @@ class AdmissionTest extends VenueFixture {
         venue.runMillis(200);
         assertThat(trader.getReportTypes()).endsWith(CANCEL_PENDING);
         assertThat(trader.reasons).containsOnly(Reason.OVERLOADED).hasSize(12_001 - trader.reports.size());
+    }
+
+    /** A node with one CPU serves each of its 64 shards at about this rate. */
+    @Test
+    @ExpectedToFail(
+            value = "a shard always queues 256 requests, however slow it is",
+            withExceptions = MultipleFailuresError.class)
+    void answersACancelWithinASecondAtTwiceTheCapacityOfASlowShard() {
+        FakeVenue fullSizeVenue = new FakeVenue(1, NodeSettings.DEFAULT_HEAP_BYTES, /* bufferScale= */ 1);
+        fullSizeVenue.shipping = false;
+        FakeClient buyer = fullSizeVenue.connect("a2", "trader-1");
+        for (int millis = 1; millis <= 6000; millis++) {
+            fullSizeVenue.getLeader(FakeVenue.SITE_A, 0).maxCommandsPerStep = millis % 6 == 0 ? 1 : 0;
+            if (millis == 5000) {
+                buyer.cancel(millis, 0, millis - 1);
+            } else if (millis % 3 == 0) {
+                buyer.buy(millis, 0, 1);
+            }
+            fullSizeVenue.runMillis(1);
+        }
+
+        assertThat(buyer.reasons).containsOnly(Reason.OVERLOADED);
+        assertAll(() -> assertThat(buyer.getReportTypes()).contains(CANCEL_PENDING));
     }
 
     @Test
