@@ -67,7 +67,7 @@ describes its own time. The [manual](../docs/README.md) describes today's produc
 | [Which events does a replica hold?](decisions/history-coverage.md) | A replica with a gap compares its ranges with the other members', and readiness, placement and the fetch use that answer | Yes |
 | [How large may a cache or queue be?](decisions/heap-budget.md) | Each is a part of the heap | Yes |
 | [How many write-ahead logs?](decisions/write-ahead-log.md) | One per node, in recycled files | Yes |
-| [How large is the log?](decisions/log-size.md) | 512 MiB, which postpones the shared disk's stall and does not end it | Yes |
+| [How large is the log?](decisions/log-size.md) | 512 MiB. The shared disk still stalls, and the gain is unproven | Yes |
 | [Which thread writes the log?](decisions/log-io-uring.md) | Optionally the shard loop, through io_uring | Yes |
 | [How is history indexed?](decisions/history-files.md) | By its file names | Yes |
 | [Who reads and writes history?](decisions/history-thread.md) | One thread per shard loop, of whose time reads get half | Yes |

@@ -38,7 +38,7 @@ A stored event takes 32.7 bytes, and fills are 69% of them. A node's 64 snapshot
 | Deleting files during another run | Writes of 2 to 100 ms while the discards last |
 | The disk's counters in ten full runs of 55 to 140 s with logs of 1,024 MiB, on a machine that also held other files | Four had one stall of 1 to 5 s, from second 3, 7, 55 and 75, and one more had discards. None had a second stall. Two runs of over 2 minutes had none |
 
-So the stall does not follow the bytes, and probably follows the distinct blocks that were written and not deleted. That fits a host that caches the guest's writes and throttles them when its cache is full, where overwriting
+So on this VM the stall does not follow the bytes, and probably follows the distinct blocks that were written and not deleted. That fits a host that caches the guest's writes and throttles them when its cache is full, where overwriting
 a dirty block adds nothing. **The limit is not a constant:** it was about 15 GB in the traced run, and other runs passed that size without a stall. The logs were 62% of the distinct blocks, and all of them are written at the first start.
 
 ## Options
@@ -71,8 +71,21 @@ Capturing a snapshot takes the shard loop 0.4 to 0.9 ms, measured on three nodes
 The one-second p99 was 4.1 to 7 ms in most of seconds 19 to 53, and 12 to 32 ms in the first 16. In those the device's flushes took three times as long, with no more bytes, as in some runs with the larger log and not in others. That was not traced.
 Second 96 had 324 ms, also untraced; the device's mean was then 0.31 ms.
 
-**A smaller log does not end the growth.** History adds 4.9 GB per minute, so by arithmetic the default settings reach 15 GB after about 110 s instead of 50. From then on the host has to write back 80 MB/s of history, and whatever part of the logs
-it has cleaned. It took about 430 MB/s while it throttled. No run was long enough to show that state with the smaller log.
+**The smaller log does not remove the stall.** On the VM above, none of three full runs with it stalled. On a second VM, which ran nothing else, it did not help visibly:
+
+| Second VM, `open` at the peak | Slow log writes |
+|---|---|
+| 512 MiB, two of three runs of 60 s | 36 to 263 ms in seconds 42 to 45, when the files had about 10 GB by arithmetic |
+| 512 MiB, 170 s | A one-second p99 of 65 ms in second 52, 1,294 in 73 to 75 and 905 in 116; 276,907 orders refused |
+| Release 0.6.0, with 1,024 MiB | Seconds 54 to 59 |
+
+So the size of the files does not predict the stall there, and it recurs. The two sizes were not alternated on either VM, and the gain of this change is **unproven**. History adds 4.9 GB per minute with any log,
+and the host must write back at least those 80 MB/s.
+
+| What could still help | State |
+|---|---|
+| Suspending the paced writeback for 1 s after one call takes 10 ms, so that a throttled disk serves only the log | Built, but not merged: it was never run on a cluster. It helps only if the host throttles new blocks and not overwrites |
+| `compress_history`, which leaves 57 MB/s | Its one run, above, had no stall. It was not run on the second VM |
 
 ## The latency of one write
 
