@@ -51,8 +51,27 @@ be switched within a run. The six followers of the hot shard took back 117 to 13
 
 **Linking `sched_setaffinity` once.** The 27 threads of `PreferredCpu` took 0.16 cores of the shared CPUs, three quarters of it outside the kernel, because each call built a method handle.
 
+## All chosen options together
+
+One checked run of 60 s each, on the Zen 5 with seed 11. Neither refused an order. The second also has the smaller log and other work on the engine.
+
+| | Steal | Fill p50 | p99 of sites a, b, c | Fills over 5 ms | Busiest shard loop | Idle | Log writes; disk bytes per request |
+|---|---|---|---|---|---|---|---|
+| Before | 0.13 | 3.83 | 14.7, 12.5, 14.1 | 2,097,312 | 90% | 19% | 0.054; 1,314 |
+| After | 0.08 | 1.68 | 5.7, 4.7, 9.3 | 179,559 | 80% | 13% | 0.088; 1,597 |
+
+| Mean, ms | Wait for the proposal | Commit and apply | One log write | Shard iteration | Gateway iteration | Gateway to gateway |
+|---|---|---|---|---|---|---|
+| Before | 0.44 | 1.87 | 0.48 | 0.22 | 0.23 | 3.33 |
+| After | 0.10 | 0.93 | 0.38 | 0.05 | 0.09 | 1.43 |
+
+Without rounds a node writes its log more often, and pads more blocks. That is a cost on a disk that limits operations or bytes.
+
 ## What remains
 
+- **The hot shard's leader at the open.** In the last run, site c's began with 28 leaderships, gave up about one a second, and had 14 at the end. It spent 56 to 77% of its first 10 s in iterations over 0.5 ms, against
+  1 to 8% at the other sites, and caused over half of the fills over 5 ms. Placement weighs applied bytes and smooths them over 5 s. Whether the weight or the smoothing is at fault was not found.
+- **The first second** still has a p99 of 12 to 27 ms on the faster host. In its first 30 ms, six of nine gateways waited 7 to 13 ms in a run queue, perhaps because Linux had moved the idle loops to the shared CPUs.
 - **The log.** In runs 3 and 4, writes of over 2 ms took 2.4 and 4.9% of the time, and loop stalls of that length under 1%. The longest writes, of 27 to 80 ms, hit all nine nodes at once. Both runs predate the [smaller log](../decisions/log-size.md).
 - **The VM's memory monitor.** A system-wide profile identifies the thread that [earlier runs](../decisions/preferred-cpu.md) did not. `kdamond` runs for 6 to 14 ms every 0.5 s, on a kernel without preemption. In 8 of 48 such
   runs it had the disk's interrupt CPU, where it delays every log. Stalls of 30 to 130 ms in a loop's run queue have a matching period, but were not in the profile.
