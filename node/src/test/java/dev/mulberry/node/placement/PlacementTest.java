@@ -25,23 +25,22 @@ class PlacementTest {
         assertThat(site.runForSeconds(SETTLE_SECONDS)).isEmpty();
     }
 
-    @Test
-    void hotShardGetsItsOwnLoopWhileItsBacklogSaturatesItsNode() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void hotShardGetsItsOwnLoopWhileItsBacklogSaturatesItsNode(int initialLoadDivisor) {
         ModelSite site = new ModelSite(3, 3);
         site.applyPeakLoad(0.3);
         site.catchingUpNodeIds.add(1);
         assertThat(site.runForSeconds(30)).isEmpty();
 
-        // The shard applies only a third of its load while it shares the loop.
+        // The shard may apply only part of its load while it shares the loop.
         site.saturatedNodeIds.add(1);
-        site.groups.getFirst().bytesPerSecond /= 3;
+        site.groups.getFirst().bytesPerSecond /= initialLoadDivisor;
         site.runForSeconds(10);
-        site.groups.getFirst().bytesPerSecond *= 3;
+        site.groups.getFirst().bytesPerSecond *= initialLoadDivisor;
         site.runForSeconds(10);
 
-        assertThat(site.groups.subList(1, 64))
-                .filteredOn(group -> group.leaderId == 1 && group.id % 2 == 0)
-                .hasSizeLessThanOrEqualTo(2);
+        assertThat(site.groups.subList(1, 64)).noneMatch(group -> group.leaderId == 1 && group.id % 2 == 0);
     }
 
     @Test
@@ -52,6 +51,7 @@ class PlacementTest {
 
         site.catchingUpNodeIds.add(1);
         site.saturatedNodeIds.add(1);
+        // With the model's noise of 30%, samples reach 1.95 times the known load.
         site.groups.subList(0, 8).forEach(group -> group.bytesPerSecond *= 1.5);
 
         assertThat(site.runForSeconds(60)).isEmpty();
