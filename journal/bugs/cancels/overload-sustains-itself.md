@@ -96,6 +96,9 @@ The gain of each single fix is not measured.
 - A relay window that only followed the other site's speed grew in an overload too, because fair queueing serves a new session quickly. In virtual time it added 54% to the requests, against 21% with the window of 2.
 - The relay's window and the loop's window without the rest: the subscriptions still timed out, and the run had not recovered after 70 s.
 
+**Two regressions of the first version,** found by an independent tester (a model), are fixed and have cases in `AdmissionTest`. The timer of an input backlog kept running after the backlog, so an idle node refused 2,991 of the
+next 4,000 posts. And one account's wait for its own window counted as an overload of the node, which dropped 162 of 400 logons of others.
+
 **Costs.** While a site is working through a backlog of cancels, few of them reach the other sites early; a mass cancel always does. A session without a standby reconnects more slowly to an overloaded node.
 No format changes. Clients of 0.7.0 accept the node's heartbeats.
 

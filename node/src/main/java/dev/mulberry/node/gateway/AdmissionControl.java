@@ -29,7 +29,7 @@ final class AdmissionControl {
     /** A late queue that would take longer than this to drain is shed without waiting for more intervals. */
     private static final long MAX_DRAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
-    /** With this delay in two intervals, the node limits its handshakes; see {@link NodeHealth#isOverloaded}. */
+    /** With this delay for a whole interval, the node limits its handshakes; see {@link NodeHealth#isOverloaded}. */
     private static final long OVERDUE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final int OVERLOADED_INTERVALS_UNTIL_SHEDDING = 3;
@@ -53,10 +53,12 @@ final class AdmissionControl {
     private long baseDelayNanos;
     private long previousMinDelayNanos;
 
+    /** Since when every sampled completion has been overdue. */
+    private long overdueSinceNanos = Long.MAX_VALUE;
+
     // The current interval.
     private long intervalStartNanos;
     private long minDelayNanos;
-    private long maxDelayNanos;
     private long completedCount;
     private boolean hasRefused;
 
@@ -85,12 +87,6 @@ final class AdmissionControl {
     void recordCompletion(int queuedCount, long arrivalNanos, long nowNanos) {
         if (nowNanos - intervalStartNanos >= INTERVAL_NANOS) {
             updateQueueLimit(queuedCount, nowNanos - intervalStartNanos);
-            // One late interval is the end of a stall, after which sessions may have to reconnect.
-            boolean isOverdue = maxDelayNanos > OVERDUE_DELAY_NANOS;
-            if (isOverdue && nowNanos - arrivalNanos > OVERDUE_DELAY_NANOS) {
-                health.recordOverload(nowNanos);
-            }
-            maxDelayNanos = 0;
             previousMinDelayNanos = minDelayNanos;
             intervalStartNanos = nowNanos;
             minDelayNanos = Long.MAX_VALUE;
@@ -98,8 +94,21 @@ final class AdmissionControl {
             hasRefused = false;
         }
         minDelayNanos = Math.min(minDelayNanos, nowNanos - arrivalNanos);
-        maxDelayNanos = Math.max(maxDelayNanos, nowNanos - arrivalNanos);
         completedCount++;
+    }
+
+    /** Marks the node as overloaded if the completion of {@code command} shows that all accounts wait. */
+    void detectOverload(PendingCommand command, long nowNanos) {
+        // A wait for the account's own window or cursor does not show that.
+        if (command.waitedAtGateway && !pool.getWindows().isLoopWindowFull()) {
+            return;
+        }
+        boolean isOverdue = nowNanos - command.arrivalNanos > OVERDUE_DELAY_NANOS;
+        overdueSinceNanos = isOverdue ? Math.min(overdueSinceNanos, nowNanos) : Long.MAX_VALUE;
+        // A shorter time is the end of a stall, after which sessions may have to reconnect.
+        if (isOverdue && nowNanos - overdueSinceNanos >= INTERVAL_NANOS) {
+            health.recordOverload(nowNanos);
+        }
     }
 
     private void updateQueueLimit(int queuedCount, long elapsedNanos) {

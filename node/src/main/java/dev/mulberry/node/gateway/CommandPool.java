@@ -55,6 +55,7 @@ final class CommandPool {
         command.withdrawable =
                 templateId == OrderCommandDecoder.TEMPLATE_ID || templateId == PostCommandDecoder.TEMPLATE_ID;
         command.retransmitted = false;
+        command.waitedAtGateway = false;
         command.streamPosition = PendingCommand.UNKNOWN_POSITION;
         command.setSession(session);
         session.addPendingCommands(1);

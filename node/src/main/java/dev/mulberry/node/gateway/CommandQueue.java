@@ -162,6 +162,7 @@ final class CommandQueue {
             unsent.add(command);
         } else {
             hasBacklog = true;
+            command.waitedAtGateway = true;
             held.add(command);
             lowerHeldThreshold(command.requiredCursor);
             return false;
@@ -268,6 +269,7 @@ final class CommandQueue {
                                 command.arrivalNanos,
                                 nowNanos);
                 admission.recordCompletion(getSize(), command.arrivalNanos, nowNanos);
+                admission.detectOverload(command, nowNanos);
                 if (getSize() < MAX_UNQUEUED_COUNT) {
                     context.getPacer().recordRoundTrip(nowNanos - command.arrivalNanos);
                 }

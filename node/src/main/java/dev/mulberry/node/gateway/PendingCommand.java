@@ -76,6 +76,9 @@ final class PendingCommand {
     /** Whether a leader may have received it. From then on, no refusal can claim that it did not run. */
     boolean transmitted;
 
+    /** Whether it has been held or throttled. */
+    boolean waitedAtGateway;
+
     boolean retransmitted;
     /** How far the session's stream had passed in this site's log when the command arrived, or where it started. */
     long streamPosition;

@@ -211,6 +211,8 @@ final class Session extends ReportStreams {
         connection.setInputPaused(waiting);
         if (waiting) {
             inputBacklogSinceNanos = Math.min(inputBacklogSinceNanos, context.getNowNanos());
+        } else if (!connection.hasUnreadInput()) {
+            inputBacklogSinceNanos = Loop.NO_DEADLINE;
         }
     }
 

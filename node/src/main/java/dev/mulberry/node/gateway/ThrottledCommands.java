@@ -52,6 +52,7 @@ final class ThrottledCommands {
             released.add(command);
         } else {
             account.throttledShardMask |= shardBit;
+            command.waitedAtGateway = true;
             backlogs.computeIfAbsent(account, _ -> new Backlog()).commands.add(command);
             addToCount(1);
         }

@@ -11,8 +11,10 @@ import dev.mulberry.node.gateway.FakeClient.Report;
 import dev.mulberry.node.runtime.NodeHealth;
 import dev.mulberry.node.runtime.NodeId;
 import dev.mulberry.node.runtime.NodeSettings;
+import dev.mulberry.protocol.HeartbeatEncoder;
 import dev.mulberry.protocol.Reason;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -128,12 +130,40 @@ class AdmissionTest extends VenueFixture {
 
         venue.shipping = false;
         leader.maxCommandsPerStep = 1;
-        LongStream.rangeClosed(100, 2100).forEach(id -> trader.cancel(2 * id, 0, 2 * id - 1));
-        venue.runMillis(1800);
+        IntStream.rangeClosed(3, 22)
+                .mapToObj(number -> venue.connect("a2", "trader-" + number))
+                .forEach(client -> sendCancels(client, 110));
+        venue.runMillis(1600);
         assertThat(health.isOverloaded(venue.getMonotonicNanos())).isTrue();
 
-        venue.runMillis(2500);
+        venue.runMillis(2700);
         assertThat(health.isOverloaded(venue.getMonotonicNanos())).isFalse();
+    }
+
+    @Test
+    void backlogOfOneAccountDoesNotMakeTheNodeOverloaded() {
+        venue.shipping = false;
+        leader.maxCommandsPerStep = 1;
+        sendCancels(trader, 2000);
+
+        venue.runMillis(1800);
+
+        assertThat(venue.getNode(NodeId.parseName("a2")).getHealth().isOverloaded(venue.getMonotonicNanos()))
+                .isFalse();
+    }
+
+    @Test
+    void idleTimeAfterWaitingInputDoesNotCountAsABacklog() {
+        dealer.sendTogether(() -> LongStream.range(0, 1000)
+                .forEach(sequence ->
+                        dealer.sendMessage(new HeartbeatEncoder(), heartbeat -> heartbeat.sequence(sequence))));
+        venue.runMillis(500);
+
+        dealer.unreadInput = true;
+        dealer.post(2, 0, 100);
+        venue.runMillis(10);
+
+        assertThat(dealer.reasons).isEmpty();
     }
 
     @Test
@@ -266,5 +296,9 @@ class AdmissionTest extends VenueFixture {
         venue.runMillis(5);
 
         assertThat(venue.getCounter("a2", "gateway_rejected_rate_limit")).isEqualTo(1);
+    }
+
+    private static void sendCancels(FakeClient client, int cancelCount) {
+        LongStream.range(100, 100 + cancelCount).forEach(id -> client.cancel(2 * id, 0, 2 * id - 1));
     }
 }
