@@ -67,6 +67,9 @@ One checked run of 60 s each, on the Zen 5 with seed 11. Neither refused an orde
 
 Without rounds a node writes its log more often, and pads more blocks. That is a cost on a disk that limits operations or bytes.
 
+At a low rate the spin costs CPU time. One node with its own CPUs served 2,000 orders/s for 15 s, once with each build, while other work shared the host. It took 1.0 cores, against 0.5 with 0.7.0. The p50 was 0.66 ms
+against 0.85, and the p99 5.8 against 4.5. Nine nodes were not run at a low rate or with `bursty`.
+
 ## What remains
 
 - **The hot shard's leader at the open.** In the last run, site c's began with 28 leaderships, gave up about one a second, and had 14 at the end. It spent 56 to 77% of its first 10 s in iterations over 0.5 ms, against
