@@ -1,6 +1,6 @@
 # An overload with many cancels sustained itself after the load had ended
 
-**Partly fixed,** in two steps. An overload of 10,300 sessions now ends 13 to 16 s after 0.55 million cancels, and [takes longer](#still-open) after more. [The second step](#the-remaining-causes) follows the first.
+**Partly fixed,** in two steps. An overload of about 10,300 sessions now ends when its backlog of cancels is served. That took 13 to 21 s in most runs, against a target of 20, and [longer](#still-open) in two cases. [The second step](#the-remaining-causes) follows the first.
 
 **Symptom.** Three sites of one node were offered 1,000,000 requests/s for 5 s, among them 550,000 cancels from 10,300 sessions:
 
@@ -80,13 +80,16 @@ The same command ran on 0.7.0 with counters for every reason of a disconnection,
 |---|---|---|---|
 | 20,000 | 0.55 million | 0.7.0 | Stopped after 35 s, with 6,500 connections at a1 instead of 3,372, and 14,000 refusals a second |
 | | | Without the limit of sockets and the last form of the heartbeats | 16 s. Equal digests, and 51,745 violations, all `LATE_CANCEL` |
-| | | As kept | 13 s, and no session disconnected. Stopped before the check |
+| | | With all seven fixes, three runs | 13, 21 and 21 s; the first was stopped before its check. The others had equal digests, and 78,581 and 66,926 violations, all `LATE_CANCEL` |
 | 100,000 | 2.75 million | 0.7.0, except that its relay had no standby | Stopped after 97 s, with 5,800 connections and no progress |
 | | | Heartbeats from the sweep | 56 s, with 227 disconnections |
 | | | Heartbeats only without other output | 59 s, with 266 disconnections |
-| | | As kept | No session disconnected. Stopped after 52 s, with 126 relay sessions left at a1 |
+| | | With all seven fixes | No session disconnected. Stopped after 52 s, with 126 relay sessions left at a1 |
+| The same, with five CPUs for the nodes and three for the generator | | 0.7.0 | 22 s, with up to 6,438 connections at a1. 103,499 violations, all `LATE_CANCEL` |
+| | | With all seven fixes, two runs | 15 and 17 s, with up to 4,350 connections. 187,956 and 259,916 violations, all `LATE_CANCEL` |
 
-The gain of each single fix is not measured.
+In the last two rows the generator lagged by up to 18 s with 0.7.0, and by 8 to 10 s with the fixes. `LATE_CANCEL` counts from the actual send, so those counts do not compare.
+The sites had converged 36 s after the load with 0.7.0, and 21 and 37 s with the fixes. The gain of each single fix is not measured.
 
 **Failed attempts.**
 
