@@ -212,7 +212,7 @@ public final class ServerProcess {
 
     private NodeServer startServer(ContinuityRecord continuity, NtpClient ntpClient, ServerEnvironment environment)
             throws IOException, InterruptedException {
-        FileSystem fileSystem = new LocalFileSystem(configuration.dataDirectory());
+        FileSystem fileSystem = new LocalFileSystem(configuration.dataDirectory(), System::nanoTime);
         // The previous process may have used io_uring even if this one does not.
         for (String path : WriteAheadLog.listPaths(fileSystem)) {
             DsyncFile.waitForWrites(configuration.dataDirectory().resolve(path));

@@ -33,11 +33,13 @@ final class LocalFile implements StorageFile {
     private final OpenMode mode;
     private final FileChannel channel;
     private final @Nullable Writeback writeback;
+    private final WritebackBackoff backoff;
     private long dirtyBytes;
     private boolean isDirectoryEntrySynced;
     private boolean hasUnsyncedChanges = true;
 
-    LocalFile(Path path, OpenMode mode) throws IOException {
+    LocalFile(Path path, OpenMode mode, WritebackBackoff backoff) throws IOException {
+        this.backoff = backoff;
         this.path = path;
         this.mode = mode;
         channel = switch (mode) {
@@ -85,7 +87,7 @@ final class LocalFile implements StorageFile {
                     channel.write(ByteBuffer.wrap(source, offset + totalBytes, pieceBytes), position + totalBytes);
             dirtyBytes += pieceBytes;
             if (writeback != null && dirtyBytes >= PACED_WRITE_BYTES / 2) {
-                writeback.writeDirtyPages();
+                backoff.runUnlessSuspended(writeback::writeDirtyPages);
                 dirtyBytes = 0;
             }
         }

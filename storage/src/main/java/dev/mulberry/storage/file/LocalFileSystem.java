@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -28,14 +29,21 @@ public final class LocalFileSystem implements FileSystem {
 
     private final Path root;
     private final FileOperations operations;
+    private final WritebackBackoff writebackBackoff;
     private final Set<Path> durableDirectories = ConcurrentHashMap.newKeySet();
 
     /** Uses {@code root} as the data directory, creating it if necessary. */
     public LocalFileSystem(Path root) throws IOException {
-        this(root, new FileOperations());
+        this(root, () -> 0);
     }
 
-    LocalFileSystem(Path root, FileOperations operations) throws IOException {
+    /** Also times the background writes with {@code nanoClock}, and delays them while the disk is slow. */
+    public LocalFileSystem(Path root, LongSupplier nanoClock) throws IOException {
+        this(root, new FileOperations(), nanoClock);
+    }
+
+    LocalFileSystem(Path root, FileOperations operations, LongSupplier nanoClock) throws IOException {
+        writebackBackoff = new WritebackBackoff(nanoClock);
         this.operations = operations;
         this.root = root.toAbsolutePath();
         DurableFiles.createDirectories(this.root);
@@ -47,7 +55,7 @@ public final class LocalFileSystem implements FileSystem {
         if (mode != OpenMode.READ) {
             createDirectory(getDirectory(file));
         }
-        return new LocalFile(file, mode);
+        return new LocalFile(file, mode, writebackBackoff);
     }
 
     @Override

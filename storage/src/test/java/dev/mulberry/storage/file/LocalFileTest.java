@@ -27,7 +27,7 @@ class LocalFileTest {
             recording.enable("jdk.FileForce").withoutThreshold();
             recording.start();
             System.setProperty("os.name", systemName);
-            try (LocalFile file = new LocalFile(path, OpenMode.DIRECT)) {
+            try (LocalFile file = new LocalFile(path, OpenMode.DIRECT, new WritebackBackoff(() -> 0))) {
                 for (int i = 0; i < 3; i++) {
                     file.write(0, new byte[LocalFileSystem.BLOCK_BYTES], 0, LocalFileSystem.BLOCK_BYTES);
                     file.sync();

@@ -23,7 +23,7 @@ public final class MountedVolume extends FileOperations {
     }
 
     public LocalFileSystem createFileSystem(Path root) throws IOException {
-        return new LocalFileSystem(root, this);
+        return new LocalFileSystem(root, this, () -> 0);
     }
 
     @Override
