@@ -5,7 +5,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Polls for a shard loop's input before the loop blocks, because an order waits for that loop to wake up four times. It
- * polls only if the previous wait was short, so a quiet node does not spin. See journal/measurements/switched-scheduling.md.
+ * polls only if the previous wait was short, so a quiet node does not spin. See
+ * journal/measurements/switched-scheduling.md.
  */
 final class SpinWait {
     /** About one write of the log, which is the longest wait of a busy loop. */
