@@ -39,6 +39,5 @@ of 50 ms would refuse a list of 600 orders after one pause of the host.
 
 **Cost.** A burst that the gateway needs over 300 ms to read now loses posts too.
 
-**Tests.** `FairnessTest.waitingInputOfManyAccountsIsReadWithinASecondOnASaturatedLoop` and `ordersAheadOfACancelInWaitingInputAreRefusedWithinASecondOnASaturatedLoop`. They replace two tests that
-were expected to fail, with the same input. Those counted polls of 1 ms, and so demanded the long iterations of the failed attempt; these count the time of a loop that polls every 100 ms.
-They are weaker: a poll's work takes no virtual time, and the old tests would still fail.
+**Tests.** `FairnessTest.waitingInputOfManyAccountsIsReadWithinASecondOnASaturatedLoop` and `ordersAheadOfACancelInWaitingInputAreRefusedWithinASecondOnASaturatedLoop`. They count the time of a loop that polls
+every 100 ms. Two older tests with the same input count polls of 1 ms, which is stricter. They were first deleted with this fix, and are restored: both are still expected to fail.

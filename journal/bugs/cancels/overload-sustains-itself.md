@@ -100,7 +100,8 @@ The sites had converged 36 s after the load with 0.7.0, and 21 and 37 s with the
 - The relay's window and the loop's window without the rest: the subscriptions still timed out, and the run had not recovered after 70 s.
 
 **Two regressions of the first version,** found by an independent tester (a model), are fixed and have cases in `AdmissionTest`. The timer of an input backlog kept running after the backlog, so an idle node refused 2,991 of the
-next 4,000 posts. And one account's wait for its own window counted as an overload of the node, which dropped 162 of 400 logons of others.
+next 4,000 posts. And one account's wait for its own window counted as an overload of the node, which dropped 162 of 400 logons of others. After its first fix, ten accounts that filled the loop's window still dropped
+156 to 159. Now no wait at the gateway counts. The test of the detection had asserted that case, so it now sends 15 cancels from each of 98 accounts instead of 110 from each of 20. The runs above precede this change.
 
 **Costs.** While a site is working through a backlog of cancels, few of them reach the other sites early; a mass cancel always does. A session without a standby reconnects more slowly to an overloaded node.
 No format changes. Clients of 0.7.0 accept the node's heartbeats.

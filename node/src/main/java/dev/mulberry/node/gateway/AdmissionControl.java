@@ -100,7 +100,7 @@ final class AdmissionControl {
     /** Marks the node as overloaded if the completion of {@code command} shows that all accounts wait. */
     void detectOverload(PendingCommand command, long nowNanos) {
         // A wait for the account's own window or cursor does not show that.
-        if (command.waitedAtGateway && !pool.getWindows().isLoopWindowFull()) {
+        if (command.waitedAtGateway) {
             return;
         }
         boolean isOverdue = nowNanos - command.arrivalNanos > OVERDUE_DELAY_NANOS;

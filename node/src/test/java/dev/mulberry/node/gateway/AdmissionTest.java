@@ -130,9 +130,10 @@ class AdmissionTest extends VenueFixture {
 
         venue.shipping = false;
         leader.maxCommandsPerStep = 1;
-        IntStream.rangeClosed(3, 22)
+        IntStream.rangeClosed(3, 100)
                 .mapToObj(number -> venue.connect("a2", "trader-" + number))
-                .forEach(client -> sendCancels(client, 110));
+                .toList()
+                .forEach(client -> sendCancels(client, 15));
         venue.runMillis(1600);
         assertThat(health.isOverloaded(venue.getMonotonicNanos())).isTrue();
 
@@ -145,6 +146,20 @@ class AdmissionTest extends VenueFixture {
         venue.shipping = false;
         leader.maxCommandsPerStep = 1;
         sendCancels(trader, 2000);
+
+        venue.runMillis(1800);
+
+        assertThat(venue.getNode(NodeId.parseName("a2")).getHealth().isOverloaded(venue.getMonotonicNanos()))
+                .isFalse();
+    }
+
+    @Test
+    void backlogsOfTenAccountsDoNotMakeTheNodeOverloaded() {
+        venue.shipping = false;
+        leader.maxCommandsPerStep = 4;
+        IntStream.rangeClosed(3, 12)
+                .mapToObj(number -> venue.connect("a2", "trader-" + number))
+                .forEach(client -> sendCancels(client, 1000));
 
         venue.runMillis(1800);
 

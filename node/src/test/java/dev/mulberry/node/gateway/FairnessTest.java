@@ -2,6 +2,7 @@ package dev.mulberry.node.gateway;
 
 import static dev.mulberry.protocol.ReportType.FILL;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.mulberry.protocol.BookDecoder;
 import dev.mulberry.protocol.BookQueryEncoder;
@@ -16,6 +17,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** One account sends far too much, and another on the same gateway loop must not notice. */
 class FairnessTest extends VenueFixture {
@@ -95,7 +98,44 @@ class FairnessTest extends VenueFixture {
         assertThat(listEchoes()).hasSize(messageCount).isSorted();
     }
 
-    /** A cancel must not wait for a poll per busy account. */
+    /** An overloaded loop polls about twice a second, so a cancel must not wait for a poll per busy account. */
+    @Test
+    @ExpectedToFail(
+            value = "all accounts whose input waits share a part of each poll",
+            withExceptions = MultipleFailuresError.class)
+    void eachAccountWithWaitingInputGetsItsRowsInEveryPoll() {
+        int pollCount = 3;
+        List<FakeClient> clients = connectTraders(60);
+        for (FakeClient client : clients) {
+            client.sendTogether(() -> {
+                sendHeartbeats(client, pollCount * SessionInput.ROWS_PER_ACCOUNT / SessionInput.ROWS_PER_MESSAGE);
+                client.cancel(2, 0, 1);
+            });
+        }
+
+        venue.runMillis(pollCount + 3);
+
+        assertAll(() -> assertThat(clients)
+                .filteredOn(client -> client.getReportTypes().contains(ReportType.CANCEL_PENDING))
+                .hasSameSizeAs(clients));
+    }
+
+    /** Ten polls take 5 s on a gateway loop that lacks the CPU time to read its sockets. */
+    @Test
+    @ExpectedToFail(
+            value = "a connection's requests are handled in order, about 500 per poll",
+            withExceptions = MultipleFailuresError.class)
+    void aCancelOvertakesTheUnreadOrdersOfItsConnection() {
+        flooder.sendTogether(() -> {
+            LongStream.rangeClosed(1, 20_000).forEach(requestId -> flooder.buy(requestId, 0, 1));
+            flooder.cancel(30_001, 1, 30_000);
+        });
+
+        venue.runMillis(10);
+
+        assertAll(() -> assertThat(flooder.getReportTypes()).contains(ReportType.CANCEL_PENDING));
+    }
+
     @Test
     void waitingInputOfManyAccountsIsReadWithinASecondOnASaturatedLoop() {
         List<FakeClient> clients = connectTraders(60);
