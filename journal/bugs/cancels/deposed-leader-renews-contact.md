@@ -1,6 +1,6 @@
 # A deposed leader kept a cancelled posting from being suspended
 
-**Found by** a reviewer (a model), by reading, while it judged [an alarm of the audit](../../verification/fill-after-suspension-timeout.md). It is not the cause of that alarm. A scenario reproduces it; it was not tried on real processes.
+**Found by** a reviewer (a model), by reading, while it judged [an alarm of the audit](../../verification/fill-after-suspension-timeout.md). It is not the cause of that alarm. An independent tester (a model) then showed it on real processes: 5 of 7 tries filled late on 0.7.0, by up to 1,085 ms, and none with the fix.
 
 **Symptom.** The home's leader was paused. The other two nodes, which were cut off from everyone else, elected a leader and accepted a cancel. The first resumed after 1 s. Another site then filled the posting
 more than its suspension timeout of 2 s, plus 100 ms, after the cancel.
