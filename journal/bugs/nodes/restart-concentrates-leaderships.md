@@ -19,5 +19,6 @@ Counting half of every sample left five other shards on its loop in the model.
 
 **Tests.** `WarmUpScenarioTest`, `PlacementTest.hotShardGetsItsOwnLoopWhileItsBacklogSaturatesItsNode`, `PlacementTest.nodeThatRefusesLeadershipsDoesNotBlockTheMovesToAnother` and `ElectionTest.leaderThatPrefersNotToLeadHandsOverToAWarmingVoterIfNoMajorityIsWarm`.
 
-The tester's script waited for the concentration as its set-up, which no longer happens. A copy produces it with a drain and the restart of a second node, and keeps the load and the verdict.
-A second script has the old set-up as its verdict.
+The tester's script waited for the concentration as its set-up, which no longer happens. A copy produces it with a drain and the restart of a second node, and keeps the rates and the verdict.
+Its first version passed on 0.7.0, as a reviewer (a model) suspected, because the handovers began before the leader was saturated. So did the second, because the backlog ended within the verdict's 30 s.
+It now also requires that 80% of the handovers complete: 46 of 89 did on 0.7.0, and 42 of 42 do now. A second script has the old set-up as its verdict: 65 leaderships on one node in 0.7.0, and at most 34 now.
