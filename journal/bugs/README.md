@@ -259,6 +259,7 @@
 ## matching
 
 - [An all-or-none order missed its own site's quota](matching/all-or-none-order-missed-local-quota.md)
+- [An all-or-none order traded through a quote that was being updated](matching/all-or-none-order-traded-through-updated-quote.md)
 - [A shard's backlog dropped allowance messages](matching/backlog-dropped-allowance-messages.md)
 - [A blocked posting expired the orders of a limited firm](matching/blocked-posting-expired-limited-order.md)
 - [The margins of claims left odd remainders, at which FOK orders expired](matching/claim-margins-left-odd-remainders.md)

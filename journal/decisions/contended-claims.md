@@ -74,7 +74,7 @@ Each such order prolongs the congestion by a second, whether or not claims are s
 
 ### Changes during the wait
 
-A dealer who updates a better price every 30 ms [starved a block](../bugs/matching/quote-updates-starve-a-block.md). Only the chosen option was built.
+A dealer who updates a better price every 30 ms [starved a block](../bugs/matching/quote-updates-starve-a-block.md). Only the last two options were built.
 
 | Option | Why not |
 |---|---|
@@ -82,10 +82,12 @@ A dealer who updates a better price every 30 ms [starved a block](../bugs/matchi
 | Await what precedes the latest claim | On a host whose commits take longer than the retry's margin, each claim would move the limit before its quota arrives |
 | Decide at the order's site alone, without a new event | The other sites would go on supplying the latest postings. Beside a large one that is always replaced, they would never send the posting that the order needs |
 | Pass over later changes at any price | It breaks price protection, and the simulator's rule for it, for orders that can take each better price as it arrives |
-| Pass over them only within the bound | A FOK order for 60M would still expire for the sake of 100,000 at a better price |
-| **The first claim that a change makes the order repeat sets the limit. It applies within the bound, and at any price until the order has its minimum** | Chosen |
+| Pass over them beyond the bound if they are small beside the order | It needs an arbitrary ratio, and an exception to price protection |
+| Pass over them within the bound, and at any price until the order has its minimum | Chosen at first. A FOK order then [traded through the whole best quote](../bugs/matching/all-or-none-order-traded-through-updated-quote.md) |
+| **The first claim that a change makes the order repeat sets the limit. It applies only within the bound** | Chosen. A FOK order for 60M can still expire for the sake of 100,000 at a price that is better by over its bound |
 
 643 FOK orders of 2 to 7 million at 30 a second, while a better posting is added and reduced every 30 ms. Each cell is the orders that waited for their whole 250 ms, and those that expired.
+The last column was measured with the option chosen at first. Its rows for 10 basis points are beyond the bound, and so no longer apply.
 
 | Prices apart, minimum fill quantity | Version 6, which trades through reductions | Version 7 without the limit | With it, and [rounded margins](../bugs/matching/claim-margins-left-odd-remainders.md) |
 |---|---|---|---|
@@ -135,5 +137,6 @@ The only new event is `EARLIER_FILLS_CLAIMED`. A peer under version 6 sends what
 - [An all-or-none order missed its own site's quota](../bugs/matching/all-or-none-order-missed-local-quota.md)
 - [Claims caused a transfer storm](../bugs/matching/claims-caused-transfer-storm.md)
 - [Rapid quote updates starved a block](../bugs/matching/quote-updates-starve-a-block.md)
+- [An all-or-none order traded through an updated quote](../bugs/matching/all-or-none-order-traded-through-updated-quote.md)
 - [Margins left odd remainders](../bugs/matching/claim-margins-left-odd-remainders.md)
 - [An order traded through a pending reduction](../bugs/matching/order-traded-through-reduction.md)

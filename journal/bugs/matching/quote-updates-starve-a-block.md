@@ -25,8 +25,8 @@ Younger orders wait for a reduction only if it could let the older order reach i
 
 On real processes the FOK order now fills after 137 to 149 ms amid new postings, and after 177 to 180 ms amid reductions, in 6 of 6 cases each.
 
-**What remains.** An order without a minimum still waits for later quotes that are better by more than its bound, and takes each as it arrives. Price protection promises that. An order that its site can fill at once can
-take the quota during the added round trips.
+**What remains.** Every order still waits for later quotes that are better by more than its bound. Price protection promises that, and this fix [at first broke it](all-or-none-order-traded-through-updated-quote.md).
+An order that its site can fill at once can take the quota during that wait, or during the added round trips.
 
 **Test.** `RapidQuotesTest`: six kinds of update from two homes, and rival blocks amid random updates. Of its first 30 cases, 17 failed without the fix. The first test of this bug passed, because the block's price was a whole
 point worse, with a price protection of 10,000 bps, and the updates began only after the order.

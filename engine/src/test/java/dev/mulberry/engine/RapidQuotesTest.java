@@ -1,6 +1,7 @@
 package dev.mulberry.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.mulberry.engine.SortedBook.Fill;
 import dev.mulberry.engine.command.PolicyKind;
@@ -21,6 +22,8 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A block waits at site b while the dealer changes postings at a better price faster than their quota can move. */
 class RapidQuotesTest extends ThreeSiteFixture {
@@ -63,11 +66,48 @@ class RapidQuotesTest extends ThreeSiteFixture {
 
     @ParameterizedTest
     @MethodSource("listUpdatesAndHomes")
-    void allOrNoneBlockFillsAmidUpdatesAtAnyPrice(Update update, int home) {
-        offer(a, BEYOND_BOUND, BLOCK_QUANTITY);
+    void allOrNoneBlockFillsAmidUpdatesWithinItsBound(Update update, int home) {
+        offer(a, WITHIN_BOUND, BLOCK_QUANTITY);
+        offer(b, BEYOND_BOUND, 10 * BLOCK_QUANTITY);
 
-        assertThat(b.sumFills(sendBlockAmidUpdates(TimeInForce.FOK, update, home)))
-                .isEqualTo(BLOCK_QUANTITY);
+        assertFilledAtOrBelow(sendBlockAmidUpdates(TimeInForce.FOK, update, home), WITHIN_BOUND);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listUpdatesAndHomes")
+    void allOrNoneBlockTakesAllBetterQuotesBeforeAPriceBeyondItsBound(Update update, int home) {
+        offer(a, BEYOND_BOUND, BLOCK_QUANTITY);
+        postQuotes(venue.getSite(home));
+        sendUpdates(update, venue.getSite(home), MAX_FILL_MILLIS);
+
+        long orderId = sendBlock(b, TimeInForce.FOK);
+        for (int millis = 0; millis < MAX_FILL_MILLIS && b.sumFills(orderId) == 0; millis += UPDATE_INTERVAL_MILLIS) {
+            sendUpdates(update, venue.getSite(home), UPDATE_INTERVAL_MILLIS);
+        }
+        // Site b may fill before it has imported the last updates of another site.
+        int unimportedCount = b.sumFills(orderId) > 0 && home != b.site
+                ? Math.ceilDiv(TestVenue.ONE_WAY_MILLIS, UPDATE_INTERVAL_MILLIS)
+                : 0;
+        venue.advance(MAX_FILL_MILLIS);
+
+        assertFilledAtOrBelow(orderId, BEYOND_BOUND);
+        b.buy(++lastId, TimeInForce.IOC, BEST, BLOCK_QUANTITY, 0, WAIT_MILLIS, Protocol.DEFAULT_PRICE_PROTECTION_BPS);
+        venue.advance(MAX_FILL_MILLIS);
+        assertThat(b.listFills(lastId)).as("the quotes that the block left").hasSizeLessThanOrEqualTo(unimportedCount);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an order that may not wait takes the quota of one that awaits a price better by over its bound",
+            withExceptions = MultipleFailuresError.class)
+    void allOrNoneBlockBeyondItsBoundKeepsItsQuotaFromAYoungerOrder() {
+        offer(a, BEYOND_BOUND, BLOCK_QUANTITY);
+        long orderId = sendBlockAmidUpdates(TimeInForce.FOK, Update.POST, a.site);
+
+        b.buy(++lastId, TimeInForce.IOC, BEYOND_BOUND, BLOCK_QUANTITY, 0, 0, Protocol.DEFAULT_PRICE_PROTECTION_BPS);
+        venue.advance(WAIT_MILLIS);
+
+        assertAll(() -> assertThat(b.sumFills(orderId)).isEqualTo(BLOCK_QUANTITY));
     }
 
     @ParameterizedTest
@@ -102,17 +142,46 @@ class RapidQuotesTest extends ThreeSiteFixture {
     /** The other sites must know which postings the claim has given up, or they supply only the latest one. */
     @Test
     void blockFillsBesideAPostingOfItsSizeThatIsAlwaysReplaced() {
+        offer(a, WITHIN_BOUND, BLOCK_QUANTITY);
+        offer(b, BEYOND_BOUND, 10 * BLOCK_QUANTITY);
+
+        assertFilledAtOrBelow(sendBlockAmidReplacements(BLOCK_QUANTITY), WITHIN_BOUND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {BLOCK_QUANTITY, BLOCK_QUANTITY / 2})
+    void blockWithAMinimumAwaitsAReplacedPostingThatIsBetterByOverItsBound(long minQuantity) {
         offer(a, BEYOND_BOUND, BLOCK_QUANTITY);
+
+        long orderId = sendBlockAmidReplacements(minQuantity);
+        venue.advance(MAX_FILL_MILLIS);
+
+        assertFilledAtOrBelow(orderId, BEST);
+    }
+
+    private long sendBlockAmidReplacements(long minQuantity) {
         long quoteId = offer(a, BEST, BLOCK_QUANTITY);
         venue.advance(TestVenue.ONE_WAY_MILLIS);
 
-        long orderId = sendBlock(b, TimeInForce.FOK);
+        long orderId = ++lastId;
+        b.buy(
+                orderId,
+                minQuantity == BLOCK_QUANTITY ? TimeInForce.FOK : TimeInForce.IOC,
+                BEYOND_BOUND,
+                BLOCK_QUANTITY,
+                minQuantity == BLOCK_QUANTITY ? 0 : minQuantity,
+                WAIT_MILLIS,
+                Protocol.DEFAULT_PRICE_PROTECTION_BPS);
         for (int millis = 0; millis < MAX_FILL_MILLIS; millis += UPDATE_INTERVAL_MILLIS) {
             a.cancel(DEALER, ++lastId, quoteId);
             quoteId = offer(a, BEST, BLOCK_QUANTITY);
             venue.advance(UPDATE_INTERVAL_MILLIS);
         }
+        return orderId;
+    }
 
+    private void assertFilledAtOrBelow(long orderId, long maxPrice) {
+        assertThat(b.listFills(orderId)).allMatch(fill -> fill.price() <= maxPrice, "price <= " + maxPrice);
         assertThat(b.sumFills(orderId)).isEqualTo(BLOCK_QUANTITY);
     }
 
@@ -145,7 +214,9 @@ class RapidQuotesTest extends ThreeSiteFixture {
                 .forEach(site -> site.commit(
                         site.commands.writeInstrument(0, INSTRUMENT, 0, minFillQuantity, /* delisted= */ false)));
         int blockCount = random.nextInt(1, 4);
-        offer(venue.drawSite(random), random.nextBoolean() ? WITHIN_BOUND : BEYOND_BOUND, blockCount * BLOCK_QUANTITY);
+        TestSite blockHome = venue.drawSite(random);
+        boolean isWithinBound = random.nextBoolean();
+        offer(blockHome, isWithinBound ? WITHIN_BOUND : BEYOND_BOUND, blockCount * BLOCK_QUANTITY);
         TestSite home = venue.drawSite(random);
         postQuotes(home);
 
@@ -155,6 +226,10 @@ class RapidQuotesTest extends ThreeSiteFixture {
                 orderIds.add(sendBlock(venue.drawSite(random), TimeInForce.FOK));
             }
             sendUpdates(Update.values()[random.nextInt(Update.values().length)], home, UPDATE_INTERVAL_MILLIS);
+        }
+        if (!isWithinBound) {
+            // Price protection makes the blocks await the last update.
+            venue.advance(MAX_FILL_MILLIS);
         }
 
         assertThat(orderIds).extracting(a::sumFills).containsOnly(BLOCK_QUANTITY);

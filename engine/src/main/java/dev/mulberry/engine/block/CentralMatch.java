@@ -151,12 +151,16 @@ final class CentralMatch {
         return bestSkippedRank;
     }
 
-    /** Removes the last claim's fills above {@code maxRank}, except for those that it needs to reach its minimum. */
+    /** Removes the last claim's fills above {@code maxRank}, or all if the others are below its minimum. */
     void removeFillsAbove(Claim claim, long maxRank) {
-        long missingQuantity = claim.requiredQuantity > 1 ? claim.requiredQuantity : 0;
+        long quantity = 0;
         int count = 0;
-        while (count < getFillCount() && (missingQuantity > 0 || postings.getRank(getPosting(count)) <= maxRank)) {
-            missingQuantity -= getQuantity(count++);
+        while (count < getFillCount() && postings.getRank(getPosting(count)) <= maxRank) {
+            quantity += getQuantity(count++);
+        }
+        if (quantity < claim.requiredQuantity) {
+            clearFills();
+            return;
         }
         while (getFillCount() > count) {
             fillPostings.removeAt(getFillCount() - 1);
