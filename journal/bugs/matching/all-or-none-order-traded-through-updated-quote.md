@@ -10,12 +10,18 @@ order's minimum needed. That was meant for 100,000 beside 60M, and passed over 1
 
 **Fix.** The exception is deleted, also from the manual. If the fills within the bound are below the minimum, the order has none, and awaits all changes again.
 [The decision](../../decisions/contended-claims.md#changes-during-the-wait) has the options. On real processes none of 180 FOK orders now buys at 105. The starved block is 3 basis points from the updated quotes, so it
-still fills, after 142 to 209 ms.
+still fills, after 147 to 194 ms.
+
+**A second cause.** With only that fix, a FOK order beside a quote that is replaced every 30 ms waited until the updates stopped, for 700 ms, where 0.7.0 fills it after 85 ms. At the end of its wait it could have bought
+at 105. `ClaimSupplier` split what a claim lacks between both peers, and the part of the one that is not the posting's home arrived after the posting's cancel. The home now gives first, if the posting changed after a claim
+with a minimum. Every site has both timestamps, so their plans agree. The order fills after 76 to 87 ms.
 
 **Open.** A block whose other fills are beyond its bound waits for as long as the better quotes change, as in 0.7.0. A younger order that may not wait can take its quota meanwhile, and the block then expires.
 `RapidQuotesTest.allOrNoneBlockBeyondItsBoundKeepsItsQuotaFromAYoungerOrder` is expected to fail. A larger bound avoids it.
 
 **Test.** `RapidQuotesTest.blockWithAMinimumAwaitsAReplacedPostingThatIsBetterByOverItsBound` and `allOrNoneBlockTakesAllBetterQuotesBeforeAPriceBeyondItsBound`; 6 of their 14 cases fail without the fix.
+`allOrNoneBlockFillsFromAReplacedPostingThatTwoSharesCover` fails without the second fix. In 1,000 seeds of `rivalBlocksFillAmidRandomUpdates`, 28 cases beyond the bound filled over four round trips after
+the last update, and all within six. The test allows eight.
 The tests that demand a fill amid updates now do so only within the bound, and those of a single FOK order assert its prices.
 
-**Cost.** That wait. No format changes.
+**Cost.** That wait, and a home can give away its whole share of such a posting. No format changes.

@@ -145,7 +145,7 @@ class RapidQuotesTest extends ThreeSiteFixture {
         offer(a, WITHIN_BOUND, BLOCK_QUANTITY);
         offer(b, BEYOND_BOUND, 10 * BLOCK_QUANTITY);
 
-        assertFilledAtOrBelow(sendBlockAmidReplacements(BLOCK_QUANTITY), WITHIN_BOUND);
+        assertFilledAtOrBelow(sendBlockAmidReplacements(BLOCK_QUANTITY, a, BLOCK_QUANTITY), WITHIN_BOUND);
     }
 
     @ParameterizedTest
@@ -153,14 +153,23 @@ class RapidQuotesTest extends ThreeSiteFixture {
     void blockWithAMinimumAwaitsAReplacedPostingThatIsBetterByOverItsBound(long minQuantity) {
         offer(a, BEYOND_BOUND, BLOCK_QUANTITY);
 
-        long orderId = sendBlockAmidReplacements(minQuantity);
+        long orderId = sendBlockAmidReplacements(minQuantity, a, BLOCK_QUANTITY);
         venue.advance(MAX_FILL_MILLIS);
 
         assertFilledAtOrBelow(orderId, BEST);
     }
 
-    private long sendBlockAmidReplacements(long minQuantity) {
-        long quoteId = offer(a, BEST, BLOCK_QUANTITY);
+    /** If site b were the home, a peer's share would take a round trip to return, and the posting ends sooner. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void allOrNoneBlockFillsFromAReplacedPostingThatTwoSharesCover(int home) {
+        offer(a, BEYOND_BOUND, 10 * BLOCK_QUANTITY);
+
+        assertFilledAtOrBelow(sendBlockAmidReplacements(BLOCK_QUANTITY, venue.getSite(home), 100_000_000), BEST);
+    }
+
+    private long sendBlockAmidReplacements(long minQuantity, TestSite home, long quoteQuantity) {
+        long quoteId = offer(home, BEST, quoteQuantity);
         venue.advance(TestVenue.ONE_WAY_MILLIS);
 
         long orderId = ++lastId;
@@ -173,8 +182,8 @@ class RapidQuotesTest extends ThreeSiteFixture {
                 WAIT_MILLIS,
                 Protocol.DEFAULT_PRICE_PROTECTION_BPS);
         for (int millis = 0; millis < MAX_FILL_MILLIS; millis += UPDATE_INTERVAL_MILLIS) {
-            a.cancel(DEALER, ++lastId, quoteId);
-            quoteId = offer(a, BEST, BLOCK_QUANTITY);
+            home.cancel(DEALER, ++lastId, quoteId);
+            quoteId = offer(home, BEST, quoteQuantity);
             venue.advance(UPDATE_INTERVAL_MILLIS);
         }
         return orderId;
@@ -228,8 +237,8 @@ class RapidQuotesTest extends ThreeSiteFixture {
             sendUpdates(Update.values()[random.nextInt(Update.values().length)], home, UPDATE_INTERVAL_MILLIS);
         }
         if (!isWithinBound) {
-            // Price protection makes the blocks await the last update.
-            venue.advance(MAX_FILL_MILLIS);
+            // Price protection makes the blocks await the last update. This still ends before their quota wait.
+            venue.advance(2 * MAX_FILL_MILLIS);
         }
 
         assertThat(orderIds).extracting(a::sumFills).containsOnly(BLOCK_QUANTITY);

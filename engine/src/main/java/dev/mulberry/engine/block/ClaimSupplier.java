@@ -110,7 +110,7 @@ final class ClaimSupplier {
         long secondLimit = computeMovableQuantity(index, secondPeer, recipient);
         long missing = Math.min(margin - getSurplus(index, recipient), firstLimit + secondLimit);
         long firstPart = Math.clamp(
-                (missing + getSurplus(index, firstPeer) - getSurplus(index, secondPeer)) / 2,
+                computePreferredPart(index, firstPeer, secondPeer, missing),
                 Math.max(0, missing - secondLimit),
                 Math.min(missing, firstLimit));
         long spareQuantity =
@@ -118,6 +118,21 @@ final class ClaimSupplier {
         long minPart = Math.min(Math.min(margin, missing) / MARGIN_PER_MIN_PART, spareQuantity);
         planMove(index, firstPeer, recipient, firstPart < minPart ? 0 : firstPart);
         planMove(index, secondPeer, recipient, missing - firstPart < minPart ? 0 : missing - firstPart);
+    }
+
+    /**
+     * Returns what {@code firstPeer} should give of {@code missing}. The home gives first of a posting that changed
+     * after a claim with a minimum: the other peer's part comes a one-way delay later, when the posting may have been
+     * replaced.
+     */
+    private long computePreferredPart(int index, int firstPeer, int secondPeer, long missing) {
+        int posting = claimed.getPosting(index);
+        int home = state.postings().getHome(posting);
+        if ((home == firstPeer || home == secondPeer)
+                && state.postings().getChangeTimestamp(posting) > claimed.getMinimumClaimTimestamp(index)) {
+            return home == firstPeer ? missing : 0;
+        }
+        return (missing + getSurplus(index, firstPeer) - getSurplus(index, secondPeer)) / 2;
     }
 
     private long getSurplus(int index, int site) {

@@ -22,6 +22,9 @@ final class ClaimedQuantities {
     /** For each posting, the sites that claim it, in the order of their first claims and followed by NO_SITE. */
     private final IntArrayList claimingSites = new IntArrayList();
 
+    /** For each posting, the timestamp of its oldest claim that has a minimum, or {@code Long.MAX_VALUE}. */
+    private final LongArrayList minimumClaimTimestamps = new LongArrayList();
+
     private final int[] sourceSites = new int[MAX_SITE_COUNT];
 
     void clear() {
@@ -31,6 +34,7 @@ final class ClaimedQuantities {
         postings.clear();
         quantities.clear();
         claimingSites.clear();
+        minimumClaimTimestamps.clear();
     }
 
     void addFill(Claim claim, int posting, long quantity) {
@@ -39,6 +43,7 @@ final class ClaimedQuantities {
             index = postings.size();
             indexesByPosting.put(posting, index);
             postings.addInt(posting);
+            minimumClaimTimestamps.addLong(Long.MAX_VALUE);
             for (int site = 0; site < MAX_SITE_COUNT; site++) {
                 quantities.addLong(0);
                 claimingSites.addInt(NO_SITE);
@@ -51,6 +56,13 @@ final class ClaimedQuantities {
         claimingSites.setInt(index * MAX_SITE_COUNT + position, claim.site);
         quantities.setLong(index * MAX_SITE_COUNT + claim.site, getQuantity(index, claim.site) + quantity);
         sourceSites[claim.site] = claim.sourceSites;
+        if (claim.requiredQuantity > 1) {
+            minimumClaimTimestamps.setLong(index, Math.min(getMinimumClaimTimestamp(index), claim.timestamp));
+        }
+    }
+
+    long getMinimumClaimTimestamp(int index) {
+        return minimumClaimTimestamps.getLong(index);
     }
 
     int getPostingCount() {
