@@ -140,6 +140,7 @@ describes its own time. The [manual](../docs/README.md) describes today's produc
 - [The least that a request costs in the kernel](measurements/socket-floor.md)
 - [What batches of sockets gain](measurements/socket-batches.md)
 - [Release 0.7.0 beside 0.6.0 and the baseline](measurements/release-0-7-0.md)
+- [The speed of release 0.7.1](measurements/speed-of-0-7-1.md)
 - [The heal at the peak](measurements/heal-at-the-peak.md)
 - [Each scheduling option's own effect](measurements/switched-scheduling.md)
 - [Scaling out on VMs](measurements/scale-out.md)

@@ -82,9 +82,9 @@ Second 96 had 324 ms, also untraced; the device's mean was then 0.31 ms.
 So the size of the files does not predict the stall there, and it recurs. The two sizes were not alternated on either VM, and the gain of this change is **unproven**. History adds 4.9 GB per minute with any log,
 and the host must write back at least those 80 MB/s.
 
-| What could still help | State |
+| Further option | State |
 |---|---|
-| Suspending the paced writeback for 1 s after one call takes 10 ms, so that a throttled disk serves only the log | Built, but not merged: it was never run on a cluster. It helps only if the host throttles new blocks and not overwrites |
+| Suspending the paced writeback for 1 s after one call takes 10 ms, so that a throttled disk serves only the log | Kept, as `WritebackBackoff`. In [three alternations](../measurements/speed-of-0-7-1.md#runs-on-the-way) the longest costly log write was 48 and 49 ms, against 111 and 501 without it; the third run of each had none. That suggests a gain and does not prove one |
 | `compress_history`, which leaves 57 MB/s | Its one run, above, had no stall. It was not run on the second VM |
 
 ## The latency of one write
