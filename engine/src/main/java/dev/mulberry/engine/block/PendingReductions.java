@@ -53,6 +53,10 @@ public final class PendingReductions {
     long sumFrozenQuantity(int book, Claim claim, long maxTimestamp) {
         bestRank = claim.limitRank;
         latestTimestamp = 0;
+        // An iterator would be the only allocation of a claim.
+        if (!postings.getFrozenPostings().containsBook(book)) {
+            return 0;
+        }
         long frozenQuantity = 0;
         int visitedCount = 0;
         for (FrozenPostings.Entry entry : postings.getFrozenPostings().listEntries(book)) {
