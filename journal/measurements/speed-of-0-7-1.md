@@ -63,4 +63,36 @@ Each block is one Zen 3 VM that ran nothing else, in the order of its runs. *Slo
 
 Six more runs compared [JVM options](jvm-options.md#larger-units-again), and all were invalid. So was one profiled run of the starting commit on the Zen 5, with 2.0 cores of steal and a p99 of 369.
 
-FINAL_RUNS
+## Alternately with release 0.6.0
+
+Commit 6a056515 on one Zen 3 VM, in this order. All runs are valid, and none refused an order. **The median p99 is 13.9 ms against 7.6, so the peak is still worse than that of 0.6.0.**
+The new generator has one CPU less than that of 0.6.0, which the nodes get.
+
+| | 0.6.0 | New | 0.6.0 | New | 0.6.0 | New |
+|---|---|---|---|---|---|---|
+| Seed | 80 | 81 | 82 | 83 | 84 | 85 |
+| Steal | 0.01 | 0.01 | 0.00 | 0.01 | 0.01 | 0.01 |
+| Fill p50 | 2.73 | 2.55 | 2.44 | 2.43 | 2.67 | 2.28 |
+| **Fill p99** | 7.0 | **36.8** | 7.6 | **13.9** | 8.8 | **12.4** |
+| The first second's p99; the worst second's | 10; 17 | 19; 163 | 10; 17 | 23; 51 | 13; 19 | 24; 47 |
+| Disk bytes per request | 1,179 | 1,523 | 1,195 | 1,524 | 1,174 | 1,527 |
+| Slow log, % | | 4.5 | | 5.5 | | 4.9 |
+| The slowest 1%: mean ms in the commit | | 65 | | 15 | | 9 |
+| Fills over 5 ms: a log write; the leader computing, % | | 54; 37 | | 63; 26 | | 62; 20 |
+
+| The new build at lower rates, on the same VM | 100,000 | 100,000 | 75,000 | 75,000 |
+|---|---|---|---|---|
+| Steal | 0.02 | 0.01 | 0.01 | 0.01 |
+| Fill p50; p99 | 1.78; 4.6 | 1.96; 7.7 | 1.46; 2.9 | 1.50; 5.6 |
+| Slow log, % | 1.2 | 6.7 | 0.5 | 2.0 |
+
+Three runs of 0e85f36e at 50,000 orders/s on another VM, with 0.01 to 0.07 cores of steal, had p50s of 1.4, 1.4 and 1.5 and p99s of 5.8, 2.6 and 2.9. **So no rate that was tried held 5 ms in three runs.**
+
+## What stands in the way
+
+- **Periods of slow log writes.** Most seconds of the new build have a p99 of 3 to 6 ms, which is no worse than 0.6.0's. But each run at the peak has 7 to 9 consecutive seconds of 8 to 163 ms, from second 39, 23 and 44.
+  They also appear at the lower rates, and in none of these runs of 0.6.0. The probe, right after the sixth run, had a p99 of 4.7 ms with the disk and 0.05 without.
+- **The likely cause is our own writing.** The build writes 29% more bytes than 0.6.0, and about 14% more than before this work, because more frequent log writes pad more blocks and the smaller log doubles the snapshots.
+  Release 0.6.0 has the larger log and no such period, which contradicts the reason for the smaller one. Not yet alternated: `log_mib` of 1024 against 512, a longer interval between log writes, and a denser log and history.
+  If the smaller log shows no gain, it should be undone.
+- **The first second,** at 19 to 24 ms. It holds 1.7% of the fills, and the hot shard's leader [sheds its other shards slowly](switched-scheduling.md#what-remains).

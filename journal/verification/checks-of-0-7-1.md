@@ -40,12 +40,32 @@ The valid runs show no cost in latency. Their mean CPU time is 3% higher, which 
 
 ## Open in the checks themselves
 
-- [One alarm of the audit](fill-after-suspension-timeout.md) is probably the checker's error.
-- The audit now fails when a rule made no check. On a busy host at a low rate, `REFUSAL_FETCHES_QUOTA` makes none, so no short run has passed under that verdict, although those runs had no violation.
-  The upgrade's run also lacked `POSTING_STARTS_BEFORE_EXPIRY` and `CONNECTION_KEEPS_POSTINGS`. The workload must reach these rules; the verdict stays.
+- [One alarm of the audit](fill-after-suspension-timeout.md) and [the rules without a check](short-audits-reach-every-rule.md) were settled later.
 - Seed 47003890 of release 0.7.0 is probably an error of the fault injection: the control group shrinks during a restore.
 
 ## Leads without a reproducer
 
 - Heartbeats between sites still carry a reference time that no second source has confirmed.
-- A FIX quote's answer now waits for a heal in more cases than in 0.7.0. The argument that it must has had no review.
+- A FIX quote's answer now waits for a heal in more cases than in 0.7.0. The argument that it must [holds in part](proofs-that-no-fix-exists.md).
+
+## After the speed work
+
+| Check | Commit | Result |
+|---|---|---|
+| 400 new simulator seeds | 0e85f36e | One fails; see below |
+| A tester of the fixed wrong answers | 2a07d668 | One regression, [a FOK order that passed over the best quote](../bugs/matching/all-or-none-order-traded-through-updated-quote.md). It is fixed, and that fix has had no tester |
+| A tester of the nodes' changes, with one site | Up to b49f3711 | Two regressions of the overload's fix, both fixed. No loss in 6.6 million fills across kills and power cuts. It only read the changes of transfers, placement, elections and the cancel relay |
+| That tester's review of changed tests, checkers and scripts | Up to d7c151f6 | Three were weaker, and are corrected |
+| 95 reproducers of the bugs of 0.7.0, without their controls | 0e85f36e | All pass. One first failed in its set-up, on a port that was in use |
+| [A restart of all nodes under the peak](restart-under-peak.md), on separate machines | Three builds | The third meets the requirement, in one run |
+
+**Seed 52000040 fails `RiskRulesChecker`.** An increase from 103 to 156 was forwarded to a home that was then retired. By this release's rule it is `AMENDED` with all 53 in doubt, whichever check would reject it, so nothing
+more can trade. The checker holds the new total against the maximum order value. It probably needs an exception for an increase that is wholly in doubt; that would accept more, and awaits a review.
+
+Still open or unchecked:
+
+- `REFUSAL_FETCHES_QUOTA` now makes checks in short audits, but [missed its planted bug](short-audits-reach-every-rule.md) twice.
+- A leader that had stalled for 7 s and was deposed logged "Shard N fills nothing", and so counted a rollback. It probably compared its stale log with what its successor had shipped. This has no test.
+- `FillRecount` may omit fills if the retention period was raised and the archive moved away. That is by reading.
+- One small run with two kills, on cold nodes that were already seconds behind, had six `LATE_CANCEL` violations. It had no control.
+- Nobody has run the spinning loops with nine nodes at a low rate, or with `bursty`.
